@@ -51,7 +51,7 @@ final class ExchangeGroup {
         };
     }
 
-    void flushChannels() {
+    private void flushChannels() {
         channels.forEach(StageChannel::flush);
     }
 

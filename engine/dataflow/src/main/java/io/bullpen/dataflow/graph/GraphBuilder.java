@@ -10,7 +10,6 @@ import io.bullpen.dataflow.graph.output.ResultOutput;
 import io.bullpen.dataflow.graph.output.ResultSizeLimit;
 import io.bullpen.dataflow.graph.output.SharedPrefixes;
 import io.bullpen.dataflow.graph.state.GraphMemory;
-import io.bullpen.dataflow.graph.state.ManagedOperator;
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.exchange.Router;
@@ -71,11 +70,7 @@ final class GraphBuilder {
         this.previous = previous;
         location = context.location();
         fragmentPlan = new FragmentPlan(plan, location.taskCount());
-        memory = new GraphMemory(
-                context.pages(),
-                () -> fragmentsById
-                        .values()
-                        .forEach(fragment -> fragment.getStages().flushExchanges()));
+        memory = new GraphMemory(context.pages());
         overInputs = new OverInputs(plan);
         queries = new DownstreamQueries(plan);
         operators = new OperatorFactory(
@@ -99,7 +94,6 @@ final class GraphBuilder {
             previous.memory().releaseAll();
         }
         GraphState state = operators.migrateState();
-        memory.finishMigration();
         previous = null;
         return new GraphParts(context, scans, fragmentsById, profiler, memory, state, pathsByQuery);
     }
@@ -210,7 +204,7 @@ final class GraphBuilder {
         Operator operator = operators.createOperator(node, fragment, input, output.getScope());
         fragment.getStages().addOperator(input, operator, output);
         addOutput(node, output, operator::getRetainedBytes, path.appendOperator(operator));
-        if (!(operator instanceof ManagedOperator)) {
+        if (!(operator instanceof StatefulNode)) {
             fragment.addUnmanagedOperator(operator);
         }
         fragment.getOutputSharing().addOperator(node, input, operator, output);
@@ -280,6 +274,7 @@ final class GraphBuilder {
                 (part, rows, downstream) ->
                         operators.createOperator(node.withOperator(part), fragment, rows, downstream));
         NodeOutput output = builder.addPane(pane, input, Objects.requireNonNull(path.lastExchange()));
+        builder.listPanes().forEach(fragment::addUnmanagedOperator);
         addOutput(node, output, builder::getRetainedBytes, path);
     }
 

@@ -13,7 +13,7 @@ import java.util.Map;
  * What the graph of the next plan takes over.
  *
  * @param statefulNodes by node ID
- * @param keyTables the key tables of window operators
+ * @param keyTables the key tables of pane aggregates
  */
 record GraphState(Map<String, StatefulNode> statefulNodes, Map<StageKeys, SharedKeyTable> keyTables) {
     /** Identifies a shared key table. Each stage of a fragment, for which {@code pool} stands, has its own. */

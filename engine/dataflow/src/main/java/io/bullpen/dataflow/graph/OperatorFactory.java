@@ -5,7 +5,6 @@ import io.bullpen.dataflow.graph.output.DownstreamQueries;
 import io.bullpen.dataflow.graph.output.OutputCollector;
 import io.bullpen.dataflow.graph.state.GraphMemory;
 import io.bullpen.dataflow.graph.state.OperatorLinks;
-import io.bullpen.dataflow.graph.state.PaneNode;
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.exchange.KeyClusters;
@@ -22,6 +21,7 @@ import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.stateless.FilterOperator;
 import io.bullpen.runtime.stateless.RowNumberOperator;
+import io.bullpen.runtime.window.PaneAggregateOperator;
 import io.bullpen.runtime.window.RankFilter;
 import io.bullpen.runtime.window.SharedKeyTable;
 import java.util.List;
@@ -60,13 +60,7 @@ final class OperatorFactory {
             case PhysicalOperator.RowWise plan -> createFilter(node, plan, fragment, input, downstream);
             case PhysicalOperator.RowNumber numbering -> new RowNumberOperator(numbering, scope, downstream);
             case PhysicalOperator.PaneAggregate pane ->
-                new PaneNode(
-                        pane,
-                        shareKeyTable(input, pane.keys()),
-                        scope,
-                        downstream,
-                        fragment.getStages().getStage(input.getStageIndex())::getStep,
-                        memory);
+                new PaneAggregateOperator(pane, shareKeyTable(input, pane.keys()), scope, downstream);
             case PhysicalOperator.Exchange _ -> createExchange(node, input, fragment, fragment, downstream);
             case PhysicalOperator.Stateful stateful ->
                 addStatefulNode(node.id(), stateful, fragment, input, downstream);
@@ -175,13 +169,8 @@ final class OperatorFactory {
                         nodeId,
                         operator,
                         new OperatorLinks(input, downstream, memory.getPages().getStateStore()),
-                        keys -> shareKeyTable(input, keys),
                         memory,
                         predecessor);
-        if (operator instanceof PhysicalOperator.WindowMerge merge) {
-            // A reattached operator's table stays available to later plans.
-            shareKeyTable(input, merge.keys());
-        }
         state.statefulNodes().put(nodeId, stateful);
         fragment.getStages().getStage(input.getStageIndex()).addStatefulNode(stateful);
         return stateful;

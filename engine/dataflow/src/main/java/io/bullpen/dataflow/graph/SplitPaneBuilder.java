@@ -2,12 +2,12 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.edge.Union;
-import io.bullpen.dataflow.graph.state.PaneNode;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.ExpressionScope;
+import io.bullpen.runtime.window.PaneAggregateOperator;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -41,7 +41,6 @@ final class SplitPaneBuilder {
     NodeOutput addPane(PhysicalOperator.PaneAggregate pane, NodeOutput input, ExchangeOperator slicedExchange) {
         NodeOutput unsplitRows = stages.addBatchFilter(input, () -> !slicedExchange.isBatchSliced());
         NodeOutput unsplitPartials = stages.addQueue(addOperators(unsplitRows, pane), 1);
-        ((PaneNode) operators.getLast()).markQueued();
         List<NamedExpression> outputKeys = pane.keys().stream()
                 .map(key -> new NamedExpression(key.name(), key.toReference()))
                 .toList();
@@ -51,8 +50,14 @@ final class SplitPaneBuilder {
                 new PhysicalOperator.Exchange(pane.owner(), null),
                 new PhysicalOperator.PaneAggregate(pane.paneNanos(), outputKeys, pane.calls(), /* combining= */ true));
         // Its partial aggregates arrive in any order, but its consumers may rely on the order of its own.
-        ((PaneNode) operators.getLast()).disableEarlyEmission();
+        ((PaneAggregateOperator) operators.getLast()).disableEarlyEmission();
         return Union.uniteOutputs(List.of(unsplitPartials, splitPartials));
+    }
+
+    List<Operator> listPanes() {
+        return operators.stream()
+                .filter(PaneAggregateOperator.class::isInstance)
+                .toList();
     }
 
     long getRetainedBytes() {

@@ -86,8 +86,4 @@ final class StageList {
         });
         return output;
     }
-
-    void flushExchanges() {
-        stagesByIndex.values().forEach(stage -> stage.getExchanges().flushChannels());
-    }
 }

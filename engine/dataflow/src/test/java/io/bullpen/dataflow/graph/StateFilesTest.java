@@ -33,7 +33,9 @@ class StateFilesTest {
                 new TradeWorkloads(new Random(1)).createWorkload(TradeWorkloads.DIRECTORY.resolve("basic.sql"), 0);
         List<StandingQuery> queries = new ArrayList<>();
         for (int seconds = 1; seconds <= 2 * CHAIN_LENGTH; seconds++) {
-            String sql = workload.queriesByName().get("bars_000").text().replace("'1'", "'" + seconds + "'");
+            String sql =
+                    "SELECT AVG(price) OVER (PARTITION BY symbol ORDER BY trade_time ROWS 5 PRECEDING) AS mean FROM trades WHERE quantity > "
+                            + seconds;
             LogicalPlan plan = QueryTranslator.translateQuery(SqlText.of(sql), List.of(workload.stream()));
             queries.add(new StandingQuery(seconds, "bars", plan, Long.MIN_VALUE, Strategy.KEY, DataFormat.JSON, 1));
         }

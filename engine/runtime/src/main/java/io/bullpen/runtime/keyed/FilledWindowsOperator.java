@@ -1,60 +1,51 @@
 package io.bullpen.runtime.keyed;
 
+import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.NamedExpression;
-import io.bullpen.plan.expression.TimeGrid;
-import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.physical.FilledWindows;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.state.RecordBytes;
+import io.bullpen.runtime.state.RowFormat;
+import io.bullpen.state.Memory;
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.Stream;
 
-/** Runs {@link FilledWindows}. Input batches pass through, and the filled windows form batches of their own. */
-final class FilledWindowsOperator extends WholeKeyOperator {
-    private static final int LAST_END_INDEX = 1;
-    private static final int FIRST_CARRIED = 2;
-
+/**
+ * Runs {@link FilledWindows}. Input batches pass through, and the filled windows form batches of their own.
+ *
+ * <pre>
+ * record: | end index of the key's last window with rows: int64 | its carried columns, as by RowFormat |
+ * </pre>
+ */
+final class FilledWindowsOperator extends RecordOperator {
     private final FilledWindows plan;
     private final InputBinder input;
     private final BatchConsumer downstream;
-    private final WindowGrid windows;
-    private final TimeGrid panes;
     private final ColumnReader timeColumn;
     private final BoundColumns carriedColumns;
+    private final ByteWriter record = new ByteWriter();
 
     FilledWindowsOperator(FilledWindows plan, InputBinder input, BatchConsumer downstream) {
-        List<ColumnReference> carried = plan.listStateParts();
-        super(
-                plan.keys(),
-                Stream.concat(Stream.of(createWordColumn("$last_end")), carried.stream())
-                        .toList(),
-                input,
-                downstream);
+        super(plan.window(), plan.keys(), plan.listStateParts(), input, downstream);
         this.plan = plan;
         this.input = input;
         this.downstream = downstream;
-        windows = new WindowGrid(plan.window());
-        panes = windows.getPanes();
         timeColumn = input.bind(PhysicalOperator.TIME);
         carriedColumns = new BoundColumns(
                 plan.carried().stream().map(NamedExpression::expression).toList(), input);
         output.defineBounds(plan.windowStart(), plan.windowEnd());
         defineKeyColumns(plan.keys().stream().map(ColumnReference.class::cast).toList());
-        for (ColumnReference column : carried) {
-            int columnIndex = FIRST_CARRIED + carried.indexOf(column);
-            output.defineStored(column, () -> table.getVector(columnIndex));
-        }
+        output.defineRowColumns(columns, format);
     }
 
     @Override
     public ColumnReader bindOutput(ColumnReference column) {
-        int carriedIndex = plan.listStateParts().indexOf(column);
+        int carriedIndex = columns.indexOf(column);
         ColumnReader passed = input.bind(
                 carriedIndex < 0 ? column : plan.carried().get(carriedIndex).expression());
         output.defineColumn(column, target -> {
@@ -69,46 +60,68 @@ final class FilledWindowsOperator extends WholeKeyOperator {
     void addRows(int[] keyIds, int rowCount) {
         long endIndex = panes.getIndex(timeColumn.read().getWords()[0]) + 1;
         long emittedIndex = panes.getIndex(emittedNanos);
+        long[] addresses = new long[rowCount];
+        getRecords().readRecords(keyIds, rowCount, addresses);
         for (int row = 0; row < rowCount; row++) {
-            fillKey(keyIds[row], emittedIndex, endIndex - 1);
+            if (addresses[row] != Memory.ZEROS) {
+                fillKey(keyIds[row], addresses[row], emittedIndex, endIndex - 1);
+            }
         }
         output.emitBatch();
-        long expiryNanos = panes.getStartNanos(endIndex + plan.windowCount());
-        for (int row = 0; row < rowCount; row++) {
-            table.setWord(EXPIRY, keyIds[row], expiryNanos);
-            table.setWord(LAST_END_INDEX, keyIds[row], endIndex);
-        }
         Vector[] values = carriedColumns.readVectors();
-        for (int index = 0; index < values.length; index++) {
-            for (int row = 0; row < rowCount; row++) {
-                table.copyValue(values[index], row, FIRST_CARRIED + index, keyIds[row]);
-            }
+        for (int row = 0; row < rowCount; row++) {
+            writeRecord(keyIds[row], endIndex, values, row);
         }
         downstream.acceptBatch(rowCount);
     }
 
     @Override
-    void emitWindows(long limitNanos) {
-        long emittedIndex = panes.getIndex(emittedNanos);
-        long limitIndex = panes.getIndex(limitNanos);
-        for (int keyId = 0; limitIndex > emittedIndex && keyId < table.size(); keyId++) {
-            fillKey(keyId, emittedIndex, limitIndex);
+    void emitKey(int keyId, long address, long emittedIndex, long limitIndex) {
+        fillKey(keyId, address, emittedIndex, limitIndex);
+        if (Memory.getLong(address) + plan.windowCount() <= limitIndex) {
+            getRecords().removeRecord(keyId);
         }
     }
 
     @Override
-    long findNextEndNanos(int row) {
-        return panes.getStartNanos(Math.max(table.getWord(LAST_END_INDEX, row), panes.getIndex(emittedNanos)) + 1);
+    void convertRecord(long address, int byteCount, RowFormat sourceFormat, int keyId) {
+        var source = new ByteWriter();
+        RecordBytes.appendBytes(address, byteCount, source);
+        writeRecord(
+                keyId,
+                Memory.getLong(address),
+                readColumns(sourceFormat, source.getArray(), new int[] {Long.BYTES}),
+                0);
     }
 
-    private void fillKey(int keyId, long emittedIndex, long limitIndex) {
-        if (!isLive(keyId)) {
+    @Override
+    void importBlock(LegacyBlock block) {
+        long[] lastEndIndexes = block.readWords("$last_end");
+        Vector[] values = block.readColumns(columns);
+        for (int row = 0; row < block.keyIds().length; row++) {
+            writeRecord(block.keyIds()[row], lastEndIndexes[row], values, row);
+        }
+    }
+
+    private void writeRecord(int keyId, long lastEndIndex, Vector[] values, int row) {
+        record.setLength(0);
+        record.writeLong(lastEndIndex);
+        format.writeRow(values, row, record);
+        RecordBytes.replaceRecord(getRecords(), keyId, record);
+    }
+
+    private void fillKey(int keyId, long address, long emittedIndex, long limitIndex) {
+        long lastEndIndex = Memory.getLong(address);
+        long firstIndex = Math.max(lastEndIndex, emittedIndex) + 1;
+        long maxIndex = Math.min(lastEndIndex + plan.windowCount(), limitIndex);
+        if (firstIndex > maxIndex) {
             return;
         }
-        long lastEndIndex = table.getWord(LAST_END_INDEX, keyId);
-        long maxIndex = Math.min(lastEndIndex + plan.windowCount(), limitIndex);
-        for (long index = Math.max(lastEndIndex, emittedIndex) + 1; index <= maxIndex; index++) {
+        record.setLength(0);
+        RecordBytes.appendBytes(address + Long.BYTES, getRecords().getRecordBytes(keyId) - Long.BYTES, record);
+        for (long index = firstIndex; index <= maxIndex; index++) {
             output.addResult(keyId, panes.getStartNanos(windows.findStartIndex(index)), panes.getStartNanos(index), 0);
+            output.setLastRow(record.getArray(), 0, record.getLength());
         }
     }
 }

@@ -3,7 +3,6 @@ package io.bullpen.runtime.keyed;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
-import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -11,45 +10,56 @@ import io.bullpen.plan.physical.SessionGroups;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
-import io.bullpen.runtime.state.NamedSections;
+import io.bullpen.runtime.Step;
+import io.bullpen.runtime.state.OperatorState;
+import io.bullpen.runtime.state.RowFormat;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
-import io.bullpen.runtime.window.aggregate.GroupCodec;
+import io.bullpen.runtime.window.aggregate.GroupLayout;
 import io.bullpen.runtime.window.aggregate.GroupedRows;
+import io.bullpen.runtime.window.aggregate.StoredGroups;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Runs {@link SessionGroups}. Rows arrive in event order, so a key has at most one open session, and sessions never merge. The
- * expiry time of a key's row is the end of that session.
- */
+/** Runs {@link SessionGroups}. Rows arrive in event order, so a key has at most one open session, and sessions never merge. */
 final class SessionGroupsOperator extends WholeKeyOperator {
-    private static final int START = 1;
-    private static final List<String> GROUP_SECTION = List.of("$groups");
+    private static final long MAX_CACHE_BYTES = 32 << 20;
+
+    /** Keys with equal bits above this one form a <em>block</em>, which a step skips unless one of its sessions may end. */
+    private static final int BLOCK_SHIFT = 6;
 
     private final long gapNanos;
     private final long resolutionNanos;
     private final ColumnReader timeColumn;
     private final AggregateTable aggregates;
     private final AggregateTable.Input arguments;
-    private final GroupCodec codec;
+    private final RowFormat format;
 
     /** The groups to release once their results have been emitted. */
     private final IntArrayList closedGroups = new IntArrayList();
 
-    /** By key ID. A key without an open session has {@link AggregateTable#EMPTY_GROUP}. */
-    private int[] groups = {};
+    private final IntArrayList endedKeys = new IntArrayList();
+    private @Nullable SessionBounds bounds;
+    private @Nullable StoredGroups groups;
+
+    /** For each block, a lower bound of the ends of its sessions. Those of further blocks are unknown. */
+    private final LongArrayList earliestEnds = new LongArrayList();
+
+    private int nextBlock;
 
     SessionGroupsOperator(SessionGroups plan, InputBinder input, BatchConsumer downstream) {
-        super(plan.keys(), List.of(createWordColumn("$start")), input, downstream);
+        super(plan.keys(), input, downstream);
         gapNanos = plan.gapNanos();
         resolutionNanos = Math.powExact(10L, 9 - plan.windowEnd().type().precision());
         timeColumn = input.bind(PhysicalOperator.TIME);
         aggregates = new AggregateTable(plan.calls(), /* ordered= */ true);
         arguments = aggregates.bindValues(input);
-        codec = aggregates.createCodec();
+        format = aggregates.createPartialFormat();
         output.defineBounds(plan.windowStart(), plan.windowEnd());
         defineKeyColumns(
                 plan.groupKeys().stream().map(NamedExpression::toReference).toList());
@@ -62,80 +72,127 @@ final class SessionGroupsOperator extends WholeKeyOperator {
         }
     }
 
+    @Override
+    RowFormat getFormat() {
+        return format;
+    }
+
+    @Override
+    void openStructures(OperatorState opened) {
+        bounds = new SessionBounds(opened);
+        groups = new StoredGroups(opened, aggregates);
+    }
+
     /** Replaces each of {@code keyIds} by the row's group. */
     @Override
     void addRows(int[] keyIds, int rowCount) {
-        groups = IntArrays.grow(groups, table.size());
         long[] times = timeColumn.read().getWords();
+        StoredGroups stored = getGroups();
+        stored.loadGroups(keyIds, rowCount);
+        long[] addresses = getBounds().writeRecords(keyIds, rowCount);
         for (int row = 0; row < rowCount; row++) {
             int keyId = keyIds[row];
             long timeNanos = times[row] - Math.floorMod(times[row], resolutionNanos);
-            if (timeNanos >= table.getWord(EXPIRY, keyId)) {
-                closeSession(keyId);
-                groups[keyId] = aggregates.allocateGroup();
-                table.setWord(START, keyId, timeNanos);
+            long startNanos = SessionBounds.getStartNanos(addresses[row]);
+            long endNanos = SessionBounds.getEndNanos(addresses[row]);
+            if (timeNanos >= endNanos) {
+                if (endNanos != Long.MIN_VALUE) {
+                    closeSession(keyId, addresses[row], stored.replaceGroup(keyId));
+                }
+                startNanos = timeNanos;
+                lowerEarliestEnd(keyId, timeNanos + gapNanos);
             }
-            table.setWord(EXPIRY, keyId, timeNanos + gapNanos);
-            keyIds[row] = groups[keyId];
+            SessionBounds.setBounds(addresses[row], startNanos, timeNanos + gapNanos);
+            keyIds[row] = stored.getGroup(keyId);
         }
         arguments.addRows(GroupedRows.ofAllRows(keyIds, rowCount));
-        emitClosedSessions();
+        emitResults();
+        limitCache();
     }
 
     @Override
-    void emitWindows(long limitNanos) {
-        for (int keyId = 0; keyId < table.size(); keyId++) {
-            if (table.getWord(EXPIRY, keyId) <= limitNanos) {
-                closeSession(keyId);
-                if (closedGroups.size() == Vector.BATCH_CAPACITY) {
-                    emitClosedSessions();
-                }
+    boolean tryEmitWindows(Step step) {
+        long limitNanos = step.end().timeNanos();
+        int blockCount = Math.ceilDiv(getBounds().getKeyLimit(), 1 << BLOCK_SHIFT);
+        endedKeys.clear();
+        for (int scanned = 0; nextBlock < blockCount && scanned < KEYS_PER_BATCH; nextBlock++) {
+            if (nextBlock == earliestEnds.size()) {
+                earliestEnds.add(Long.MIN_VALUE);
+            }
+            if (earliestEnds.getLong(nextBlock) <= limitNanos) {
+                earliestEnds.set(nextBlock, listEndedKeys(nextBlock, limitNanos));
+                scanned += 1 << BLOCK_SHIFT;
             }
         }
-        emitClosedSessions();
+        getGroups().loadGroups(endedKeys.elements(), endedKeys.size());
+        long[] addresses = getBounds().writeRecords(endedKeys.elements(), endedKeys.size());
+        for (int i = 0; i < endedKeys.size(); i++) {
+            closeSession(endedKeys.getInt(i), addresses[i], getGroups().takeGroup(endedKeys.getInt(i)));
+            SessionBounds.setBounds(addresses[i], 0, Long.MIN_VALUE);
+        }
+        boolean finished =
+                nextBlock >= blockCount && (!step.cut() || getGroups().tryFlushGroups());
+        if (closedGroups.size() >= KEYS_PER_BATCH) {
+            emitResults();
+        }
+        nextBlock = finished ? 0 : nextBlock;
+        return finished;
     }
 
     @Override
-    long findNextEndNanos(int row) {
-        return table.getWord(EXPIRY, row);
+    void emitResults() {
+        output.emitBatch();
+        aggregates.releaseGroups(closedGroups.elements(), closedGroups.size());
+        closedGroups.clear();
     }
 
     @Override
-    void retainRows(int[] rows) {
-        IntStream.range(0, table.size()).filter(keyId -> !isLive(keyId)).forEach(this::closeSession);
-        groups = listGroups(rows);
-        super.retainRows(rows);
+    public void writeHeader(ByteWriter target) {
+        getGroups().flushGroups();
+        super.writeHeader(target);
     }
 
     @Override
-    void writeBlock(ByteWriter target, int[] rows) {
-        super.writeBlock(target, rows);
-        NamedSections.writeSection(target, GROUP_SECTION, () -> {
-            codec.writeHeader(target);
-            codec.writeGroups(target, listGroups(rows), rows.length, /* atCut= */ false);
-        });
+    void copyRecords(OperatorState source, RowFormat sourceFormat, int[] sourceIds, int[] targetIds) {
+        var sourceBounds = new SessionBounds(source);
+        int[] open = IntStream.range(0, sourceIds.length)
+                .filter(i -> SessionBounds.getEndNanos(sourceBounds.readRecord(sourceIds[i])) != Long.MIN_VALUE)
+                .toArray();
+        int[] openSourceIds = Arrays.stream(open).map(i -> sourceIds[i]).toArray();
+        int[] openTargetIds = Arrays.stream(open).map(i -> targetIds[i]).toArray();
+        getBounds().copyBounds(sourceBounds, openSourceIds, openTargetIds);
+        getGroups().copyGroups(source, sourceFormat, openSourceIds, openTargetIds);
+        earliestEnds.clear();
+        limitCache();
     }
 
     @Override
-    void restoreBlock(ByteReader source, KeyFilter filter) {
-        int firstKeyId = table.size();
-        RowTable.RestoredBlock block = table.restoreBlock(source, filter, /* onlyNewKeys= */ true);
-        int[] restored = new int[block.blockRows().length];
-        Arrays.setAll(restored, _ -> aggregates.allocateGroup());
-        codec.readHeader(block.sections().findSection(GROUP_SECTION).orElseThrow())
-                .readGroups(block.writtenCount(), block.blockRows(), restored, Position.BEGINNING);
-        groups = IntArrays.grow(groups, table.size());
-        System.arraycopy(restored, 0, groups, firstKeyId, restored.length);
+    public void markLiveKeys(BitSet keyIds) {
+        getBounds().markKeys(Long.MIN_VALUE, keyIds);
+    }
+
+    @Override
+    void importBlock(LegacyBlock block) {
+        getBounds().importBlock(block);
+        getGroups().loadGroups(block.keyIds(), block.keyIds().length);
+        int[] imported =
+                Arrays.stream(block.keyIds()).map(getGroups()::getGroup).toArray();
+        ByteReader section = block.sections().findSection(List.of("$groups")).orElseThrow();
+        aggregates
+                .getCodec(AggregateTable.Scope.ALL)
+                .getDecoder(GroupLayout.readFrom(section))
+                .readGroups(
+                        section,
+                        block.writtenCount(),
+                        new GroupedRows(block.rows(), imported, imported.length),
+                        Position.BEGINNING);
+        earliestEnds.clear();
+        limitCache();
     }
 
     @Override
     public long getRetainedBytes() {
-        return super.getRetainedBytes() + aggregates.getRetainedBytes() + (long) groups.length * Integer.BYTES;
-    }
-
-    @Override
-    public long getExtraPeakBytes() {
-        return 2 * aggregates.estimateDistinctBytes();
+        return super.getRetainedBytes() + getCacheBytes() + (long) earliestEnds.elements().length * Long.BYTES;
     }
 
     @Override
@@ -143,27 +200,59 @@ final class SessionGroupsOperator extends WholeKeyOperator {
         return aggregates.estimateLargestSetBytes();
     }
 
-    /** A delta records no removals, so a restored session may have been emitted already. */
-    private void closeSession(int keyId) {
-        if (groups[keyId] == AggregateTable.EMPTY_GROUP) {
-            return;
+    @Override
+    public long getCacheBytes() {
+        return groups == null ? 0 : groups.getRetainedBytes();
+    }
+
+    @Override
+    public void clearCaches() {
+        getGroups().clearCache();
+    }
+
+    /** Large value sets stay, because the next batch would load them again. */
+    private void limitCache() {
+        if ((long) aggregates.getPeakGroupCount() * aggregates.getGroupBytes() > MAX_CACHE_BYTES) {
+            clearCaches();
         }
-        if (isLive(keyId)) {
-            output.addResult(keyId, table.getWord(START, keyId), table.getWord(EXPIRY, keyId), 0);
-            closedGroups.add(groups[keyId]);
+    }
+
+    /** Adds the keys of a block whose sessions end by {@code limitNanos} to {@code endedKeys}, and returns the earliest end of the others. */
+    private long listEndedKeys(int block, long limitNanos) {
+        long earliestNanos = Long.MAX_VALUE;
+        for (int keyId = block << BLOCK_SHIFT; keyId < (block + 1) << BLOCK_SHIFT; keyId++) {
+            long endNanos = SessionBounds.getEndNanos(getBounds().readRecord(keyId));
+            if (endNanos > limitNanos) {
+                earliestNanos = Math.min(earliestNanos, endNanos);
+            } else if (endNanos != Long.MIN_VALUE) {
+                endedKeys.add(keyId);
+            }
+        }
+        return earliestNanos;
+    }
+
+    private void lowerEarliestEnd(int keyId, long endNanos) {
+        int block = keyId >> BLOCK_SHIFT;
+        if (block < earliestEnds.size()) {
+            earliestEnds.set(block, Math.min(earliestEnds.getLong(block), endNanos));
+        }
+    }
+
+    /** An imported session may have been emitted already. */
+    private void closeSession(int keyId, long address, int group) {
+        if (SessionBounds.getEndNanos(address) > emittedNanos) {
+            output.addResult(keyId, SessionBounds.getStartNanos(address), SessionBounds.getEndNanos(address), 0);
+            closedGroups.add(group);
         } else {
-            aggregates.releaseGroups(new int[] {groups[keyId]}, 1);
+            aggregates.releaseGroups(new int[] {group}, 1);
         }
-        groups[keyId] = AggregateTable.EMPTY_GROUP;
     }
 
-    private int[] listGroups(int[] keyIds) {
-        return Arrays.stream(keyIds).map(keyId -> groups[keyId]).toArray();
+    private SessionBounds getBounds() {
+        return Objects.requireNonNull(bounds);
     }
 
-    private void emitClosedSessions() {
-        output.emitBatch();
-        aggregates.releaseGroups(closedGroups.elements(), closedGroups.size());
-        closedGroups.clear();
+    private StoredGroups getGroups() {
+        return Objects.requireNonNull(groups);
     }
 }

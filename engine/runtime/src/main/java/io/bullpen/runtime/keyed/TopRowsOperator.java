@@ -2,98 +2,83 @@ package io.bullpen.runtime.keyed;
 
 import static io.bullpen.runtime.keyed.RankedRows.NONE;
 
+import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
-import io.bullpen.data.VectorRows;
 import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.SortKey;
-import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.plan.expression.Window;
-import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.TopRows;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.state.RecordBytes;
+import io.bullpen.runtime.state.RowFormat;
+import io.bullpen.runtime.window.RankFilter;
+import io.bullpen.state.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
- * Runs {@link TopRows}. It appends candidates, and a compaction sorts them and keeps the best of each key and pane. The last of a
- * full set becomes the key's <em>threshold</em>, so most later rows cost one comparison and are never copied.
+ * Runs {@link TopRows}. It appends candidates to the record of their key. When that is full, it sorts them and keeps the best of each
+ * pane. The last of a full set becomes the key's <em>threshold</em>, so most later rows cost one comparison and are never copied.
  *
- * <p>A row is <em>pending</em> until its pane ends, and then joins its key's list in {@link RankedRows}. A window's results are the
- * start of that list. Later panes dominate the worse rows of earlier ones, and a row leaves when it has {@code limit} dominators. So a
- * slide costs its new rows and its results, and a list of n panes in random order has about {@code limit * ln(n)} rows.
+ * <p>A row is <em>pending</em> until its pane ends, and then joins the <em>ranked</em> rows. A window's results are the first of
+ * those. Later panes dominate the worse rows of earlier ones, so n panes in random order leave about {@code limit * ln(n)} rows.
+ *
+ * <pre>
+ * record: | row bytes: int32 | bytes of the ranked rows: int32 | threshold's offset in the record, or 0: int32 |
+ *         | ranked rows | pending rows, as by RankedRows |
+ * </pre>
  */
-final class TopRowsOperator extends WholeKeyOperator {
-    private static final int PANE = 1;
-    private static final int FIRST_SORT_KEY = 2;
+final class TopRowsOperator extends RecordOperator {
+    private static final int RANKED_BYTES = 4;
+    private static final int THRESHOLD = 8;
+    private static final int ROWS = 12;
+    private static final int MAX_KEPT_BUFFER_BYTES = 1 << 20;
 
-    private final WindowGrid windows;
-    private final TimeGrid panes;
-    private final boolean cumulative;
-    private final RankFunction function;
+    private final boolean sliding;
     private final int limit;
-    private final SortKey[] order;
 
-    /** Rows have equal ranks if this many leading sort keys are equal. */
-    private final int peerKeyCount;
+    /** The order of the plan, followed by the time and the sequence. */
+    private final List<SortKey> totalOrder;
+
+    /** Is false if rows with different values of the first sort key can be peers. */
+    private final boolean scored;
 
     private final ColumnReader timeColumn;
     private final BoundColumns sortColumns;
     private final BoundColumns storedColumns;
-    private final IntArrayList candidates = new IntArrayList();
-    private final IntArrayList ranks = new IntArrayList();
-    private final IntComparator pendingOrder = (left, right) ->
-            getPane(left) == getPane(right) ? compareRows(left, right) : Long.compare(getPane(left), getPane(right));
-
-    private RankedRows ranked = new RankedRows();
-
-    /** The pending rows are these, and all rows from {@code firstUnsortedRow}. */
-    private IntArrayList sortedPendingRows = new IntArrayList();
-
-    private int firstUnsortedRow;
-
-    /** By key ID. It omits the keys that are newer than the last compaction. */
-    private int[] thresholds = {};
+    private final RankedRows rows;
+    private final IntArrayList ranked = new IntArrayList();
+    private final IntArrayList pending = new IntArrayList();
+    private final ByteWriter newRow = new ByteWriter();
+    private ByteWriter record = new ByteWriter();
+    private long[] addresses = {};
 
     TopRowsOperator(TopRows plan, InputBinder input, BatchConsumer downstream) {
-        List<SortKey> totalOrder = new ArrayList<>(plan.order());
+        super(plan.window(), plan.keys(), plan.columns(), input, downstream);
         boolean latestFirst = plan.function().ranksLatestFirst(plan.order());
+        totalOrder = new ArrayList<>(plan.order());
         totalOrder.add(new SortKey(PhysicalOperator.TIME, latestFirst, true));
         totalOrder.add(new SortKey(PhysicalOperator.SEQUENCE, latestFirst, true));
-        List<Expression> sortValues =
-                totalOrder.stream().map(SortKey::expression).toList();
-        List<ColumnReference> columns = new ArrayList<>(List.of(createWordColumn("$pane")));
-        sortValues.forEach(value -> columns.add(new ColumnReference("$sort" + columns.size(), value.type())));
-        columns.addAll(plan.columns());
-        super(plan.keys(), columns, input, downstream);
-        windows = new WindowGrid(plan.window());
-        panes = windows.getPanes();
-        cumulative = plan.window().kind() == Window.Kind.CUMULATE;
-        function = plan.function();
+        scored = plan.function() == RankFunction.ROW_NUMBER || !plan.order().isEmpty();
+        sliding = plan.window().kind() == Window.Kind.HOP;
         limit = plan.limit();
-        peerKeyCount = (function == RankFunction.ROW_NUMBER ? totalOrder : plan.order()).size();
-        order = totalOrder.toArray(SortKey[]::new);
+        rows = new RankedRows(plan.function(), limit);
         timeColumn = input.bind(PhysicalOperator.TIME);
-        sortColumns = new BoundColumns(sortValues, input);
-        storedColumns = new BoundColumns(
-                Stream.concat(sortValues.stream(), plan.columns().stream()).toList(), input);
+        sortColumns =
+                new BoundColumns(totalOrder.stream().map(SortKey::expression).toList(), input);
+        storedColumns = new BoundColumns(plan.columns(), input);
         output.defineBounds(plan.windowStart(), plan.windowEnd());
         output.defineWords(plan.rowNumber(), index -> output.getTag(index) >> Integer.SIZE);
-        output.defineWords(function.deriveColumn(plan.rowNumber()), index -> (int) output.getTag(index));
-        for (ColumnReference column : plan.columns()) {
-            int columnIndex = PANE + columns.indexOf(column);
-            output.defineStored(column, () -> table.getVector(columnIndex));
-        }
+        output.defineWords(plan.function().deriveColumn(plan.rowNumber()), index -> (int) output.getTag(index));
+        output.defineRowColumns(columns, format);
     }
 
     @Override
@@ -101,319 +86,204 @@ final class TopRowsOperator extends WholeKeyOperator {
         return false;
     }
 
+    /** A record that has moved during the batch still has a valid threshold at its first address. */
     @Override
     void addRows(int[] keyIds, int rowCount) {
         long[] times = timeColumn.read().getWords();
         Vector[] sortValues = sortColumns.readVectors();
-        candidates.clear();
+        addresses = LongArrays.grow(addresses, rowCount, 0);
+        getRecords().readRecords(keyIds, rowCount, addresses);
+        Memory.prefetch(addresses, rowCount, THRESHOLD);
+        Vector[] values = null;
         for (int row = 0; row < rowCount; ) {
             long pane = panes.getIndex(times[row]);
             long paneStartNanos = panes.getStartNanos(pane);
             long paneNanos = panes.getStartNanos(pane + 1) - paneStartNanos;
-            long expiryNanos = panes.getStartNanos(windows.findLastEndIndex(pane));
+            long firstPane = sliding ? pane : windows.findStartIndex(pane + 1);
             for (; row < rowCount && Long.compareUnsigned(times[row] - paneStartNanos, paneNanos) < 0; row++) {
-                int threshold = keyIds[row] < thresholds.length ? thresholds[keyIds[row]] : NONE;
-                boolean isInAllWindows = threshold != NONE
-                        && getPane(threshold) <= pane
-                        && table.getWord(EXPIRY, threshold) == expiryNanos;
-                if (!isInAllWindows || !ranksAfter(sortValues, row, threshold)) {
-                    int stored = table.addRow(keyIds[row]);
-                    table.setWord(EXPIRY, stored, expiryNanos);
-                    table.setWord(PANE, stored, pane);
-                    candidates.add(row);
+                long score = computeScore(sortValues, row);
+                long threshold = findThreshold(addresses[row], firstPane, pane);
+                if (threshold != Memory.ZEROS && score < Memory.getLong(threshold + RankedRows.SCORE)) {
+                    continue;
+                }
+                beginRow(pane, sortValues, row);
+                threshold = findThreshold(getRecords().readRecord(keyIds[row]), firstPane, pane);
+                if (threshold == Memory.ZEROS || !rows.ranksAfter(newRow.getArray(), threshold)) {
+                    values = values == null ? storedColumns.readVectors() : values;
+                    appendRow(keyIds[row], values, row);
                 }
             }
         }
-        if (!candidates.isEmpty()) {
-            Vector[] values = storedColumns.readVectors();
-            for (int index = 0; index < values.length; index++) {
-                table.copyToLastRows(values[index], candidates.elements(), candidates.size(), FIRST_SORT_KEY + index);
-            }
-        }
     }
 
-    /** Lists each key's ranked rows, and then its pending ones. */
     @Override
-    int[] listLiveRows() {
-        sortPendingRows();
-        var rows = new IntArrayList(ranked.size() + sortedPendingRows.size());
-        for (int keyId = 0, next = 0; keyId < table.getKeys().size(); keyId++) {
-            for (int row = ranked.getBest(keyId); row != NONE; row = ranked.getWorse(row)) {
-                if (isLive(row)) {
-                    rows.add(row);
+    void emitKey(int keyId, long address, long emittedIndex, long limitIndex) {
+        int rankedBytes = Memory.getInt(address + RANKED_BYTES);
+        rows.clear();
+        rows.loadRows(address + ROWS, rankedBytes, ranked);
+        rows.loadRows(address + ROWS + rankedBytes, Memory.getInt(address) - rankedBytes, pending);
+        boolean changed = !pending.isEmpty();
+        int threshold = rows.sortPendingRows(pending);
+        int next = 0;
+        for (long endIndex = emittedIndex; next < pending.size() || !ranked.isEmpty(); ) {
+            endIndex = ranked.isEmpty() ? Math.max(endIndex, rows.getPane(pending.getInt(next))) : endIndex;
+            if (endIndex++ >= limitIndex) {
+                break;
+            }
+            long startIndex = windows.findStartIndex(endIndex);
+            for (int end; next < pending.size() && rows.getPane(pending.getInt(next)) < endIndex; next = end) {
+                end = rows.findPaneEnd(pending, next);
+                // Imported rows may have expired.
+                if (rows.getPane(pending.getInt(next)) >= startIndex) {
+                    rows.mergeRows(ranked, pending, next, end, sliding);
+                    threshold = !sliding && rows.hasReachedLimit() ? ranked.topInt() : threshold;
                 }
             }
-            for (int end = findKeyEnd(keyId, next); next < end; next++) {
-                rows.add(sortedPendingRows.getInt(next));
-            }
+            emitWindow(keyId, panes.getStartNanos(startIndex), panes.getStartNanos(endIndex));
+            long nextStartIndex = windows.findStartIndex(endIndex + 1);
+            changed |= ranked.removeIf((int row) -> rows.getPane(row) < nextStartIndex);
         }
-        return rows.toIntArray();
+        if (ranked.isEmpty() && next == pending.size()) {
+            getRecords().removeRecord(keyId);
+        } else if (changed) {
+            replaceRecord(keyId, next, threshold);
+        }
     }
 
+    /** The ranked rows become pending, and the next window ranks them again. */
     @Override
-    void retainRows(int[] rows) {
-        super.retainRows(rows);
-        RankedRows previous = ranked;
-        ranked = new RankedRows();
-        ranked.reserveCapacity(table.getKeys().size(), rows.length);
-        sortedPendingRows = new IntArrayList();
-        firstUnsortedRow = rows.length;
-        for (int row = 0; row < rows.length; row++) {
-            int dominatorCount = previous.getDominatorCount(rows[row]);
-            if (dominatorCount == NONE) {
-                sortedPendingRows.add(row);
-            } else {
-                ranked.insertRow(table.getKeyId(row), ranked.getWorst(table.getKeyId(row)), row, dominatorCount);
-            }
-        }
-        thresholds = new int[table.getKeys().size()];
-        for (int keyId = 0; keyId < thresholds.length; keyId++) {
-            thresholds[keyId] = NONE;
-            if (cumulative) {
-                listBestRows(keyId, emittedNanos);
-                updateThreshold(candidates.elements(), 0);
-            }
-        }
-        int[] pending = sortedPendingRows.elements();
-        for (int start = 0, end = 0; start < sortedPendingRows.size(); start = end) {
-            end = findGroupEnd(pending, start, sortedPendingRows.size());
-            computeRanks(pending, start, end);
-            updateThreshold(pending, start);
+    void convertRecord(long address, int byteCount, RowFormat sourceFormat, int keyId) {
+        var source = new RankedRows(RankFunction.ROW_NUMBER, limit);
+        var sourceRows = new IntArrayList();
+        source.loadRows(address + ROWS, Memory.getInt(address), sourceRows);
+        Vector[] values = readColumns(
+                sourceFormat,
+                source.getBytes(),
+                sourceRows.intStream().map(source::getColumnStart).toArray());
+        for (int i = 0; i < sourceRows.size(); i++) {
+            int row = sourceRows.getInt(i);
+            newRow.setLength(0);
+            newRow.writeBytes(source.getBytes(), row, source.getColumnStart(row) - row);
+            appendRow(keyId, values, i);
         }
     }
 
     @Override
-    long findNextEndNanos(int row) {
-        return panes.getStartNanos(Math.max(getPane(row), panes.getIndex(emittedNanos)) + 1);
-    }
-
-    @Override
-    void emitWindows(long limitNanos) {
-        long emittedIndex = panes.getIndex(emittedNanos);
-        long limitIndex = panes.getIndex(limitNanos);
-        if (limitIndex == emittedIndex) {
-            return;
+    void importBlock(LegacyBlock block) {
+        long[] rowPanes = block.readWords("$pane");
+        Vector[] sortValues = block.readColumns(IntStream.range(0, totalOrder.size())
+                .mapToObj(i -> new ColumnReference(
+                        "$sort" + (i + 1), totalOrder.get(i).expression().type()))
+                .toList());
+        Vector[] values = block.readColumns(columns);
+        for (int row = 0; row < block.keyIds().length; row++) {
+            beginRow(rowPanes[row], sortValues, row);
+            appendRow(block.keyIds()[row], values, row);
         }
-        sortPendingRows();
-        if (table.size() > 2L * (ranked.size() + sortedPendingRows.size())) {
-            retainRows(listLiveRows());
-        }
-        var remainingRows = new IntArrayList();
-        for (int keyId = 0, start = 0, end = 0; keyId < table.getKeys().size(); keyId++, start = end) {
-            end = findKeyEnd(keyId, start);
-            int next = emitKey(keyId, start, end, emittedIndex, limitIndex);
-            remainingRows.addElements(remainingRows.size(), sortedPendingRows.elements(), next, end - next);
-        }
-        sortedPendingRows = remainingRows;
     }
 
     @Override
     public long getRetainedBytes() {
         return super.getRetainedBytes()
-                + ranked.getRetainedBytes()
-                + ((long) thresholds.length + candidates.elements().length + sortedPendingRows.elements().length)
-                        * Integer.BYTES;
+                + rows.getRetainedBytes()
+                + record.getArray().length
+                + (long) addresses.length * Long.BYTES;
     }
 
-    /** Keeps the best pending rows of each key and pane, in the order of keys, panes and ranks. */
-    private void sortPendingRows() {
-        int keyCount = table.getKeys().size();
-        ranked.reserveCapacity(keyCount, table.size());
-        int[] unsorted = IntStream.concat(
-                        sortedPendingRows.intStream(), IntStream.range(firstUnsortedRow, table.size()))
-                .filter(this::isLive)
-                .toArray();
-        int[] ends = new int[keyCount + 1];
-        for (int row : unsorted) {
-            ends[table.getKeyId(row) + 1]++;
-        }
-        for (int keyId = 0; keyId < keyCount; keyId++) {
-            ends[keyId + 1] += ends[keyId];
-        }
-        int[] rows = new int[unsorted.length];
-        for (int row : unsorted) {
-            rows[ends[table.getKeyId(row)]++] = row;
-        }
-        int keptCount = 0;
-        for (int keyId = 0, start = 0; keyId < keyCount; keyId++) {
-            IntArrays.quickSort(rows, start, ends[keyId], pendingOrder);
-            while (start < ends[keyId]) {
-                int end = findGroupEnd(rows, start, ends[keyId]);
-                System.arraycopy(rows, start, rows, keptCount, computeRanks(rows, start, end));
-                keptCount += ranks.size();
-                start = end;
-            }
-        }
-        sortedPendingRows = IntArrayList.wrap(rows, keptCount);
-        firstUnsortedRow = table.size();
+    /** Returns the address of the threshold of a record if its pane is from {@code firstPane} to {@code lastPane}, or else ZEROS. */
+    private static long findThreshold(long address, long firstPane, long lastPane) {
+        int offset = Memory.getInt(address + THRESHOLD);
+        long pane = Memory.getLong(address + offset + RankedRows.PANE);
+        return offset > 0 && pane >= firstPane && pane <= lastPane ? address + offset : Memory.ZEROS;
     }
 
-    /** Emits the windows of a key whose pending rows are at [start, end), and returns the index of the first that stays pending. */
-    private int emitKey(int keyId, int start, int end, long emittedIndex, long limitIndex) {
-        int[] pending = sortedPendingRows.elements();
-        int next = start;
-        long endIndex = emittedIndex;
-        while (next < end || ranked.getBest(keyId) != NONE) {
-            endIndex = ranked.getBest(keyId) == NONE ? Math.max(endIndex, getPane(pending[next])) : endIndex;
-            if (endIndex++ >= limitIndex) {
-                break;
-            }
-            while (next < end && getPane(pending[next]) < endIndex) {
-                next = rankPane(keyId, pending, next, findGroupEnd(pending, next, end));
-            }
-            emitWindow(keyId, panes.getStartNanos(windows.findStartIndex(endIndex)), panes.getStartNanos(endIndex));
-        }
-        return next;
+    private long computeScore(Vector[] sortValues, int row) {
+        return scored ? RankFilter.computeScore(totalOrder.getFirst(), sortValues[0], row) : 0;
     }
 
-    /**
-     * Merges the sorted rows of a pane into the list, and returns {@code end}. It starts at the worst row, so each row that it passes
-     * gains a dominator.
-     */
-    private int rankPane(int keyId, int[] rows, int start, int end) {
-        int remainingCount = computeRanks(rows, start, end);
-        int row = ranked.getWorst(keyId);
-        while (remainingCount > 0) {
-            int newRow = rows[start + remainingCount - 1];
-            int newRank = ranks.getInt(remainingCount - 1);
-            if (row == NONE || compareRows(row, newRow) < 0) {
-                ranked.insertRow(keyId, row, newRow, newRank - 1);
-                remainingCount--;
-                continue;
-            }
-            boolean peers = compareRows(row, newRow, peerKeyCount) == 0;
-            // Dense ranks count values, and those of different panes may be equal.
-            int dominatorCount = function == RankFunction.DENSE_RANK
-                    ? Math.max(ranked.getDominatorCount(row), peers ? newRank - 1 : newRank)
-                    : ranked.getDominatorCount(row) + (peers ? newRank - 1 : remainingCount);
-            if (dominatorCount < limit) {
-                ranked.setDominatorCount(row, dominatorCount);
-            } else {
-                ranked.removeRow(keyId, row);
-            }
-            row = ranked.getBetter(row);
+    /** Makes {@code newRow} a row without its columns. */
+    private void beginRow(long pane, Vector[] sortValues, int row) {
+        newRow.setLength(0);
+        RankedRows.beginRow(pane, computeScore(sortValues, row), newRow);
+        int timeIndex = sortValues.length - 2;
+        for (int i = 0; i < timeIndex; i++) {
+            SortKeyEncoder.writeValue(totalOrder.get(i), sortValues[i], row, newRow);
         }
-        return end;
+        RankedRows.finishOrder(newRow);
+        for (int i = timeIndex; i < sortValues.length; i++) {
+            SortKeyEncoder.writeWord(
+                    sortValues[i].getWords()[row], totalOrder.get(i).descending(), newRow);
+        }
+    }
+
+    /** Completes {@code newRow}, and appends it to a record. A full one is compacted, and gets room for as many pending rows again. */
+    private void appendRow(int keyId, Vector[] values, int row) {
+        format.writeRow(values, row, newRow);
+        RankedRows.finishRow(newRow);
+        long address = getRecords().writeRecord(keyId, ROWS + newRow.getLength());
+        int capacity = getRecords().getRecordBytes(keyId);
+        if (ROWS + Memory.getInt(address) + newRow.getLength() > capacity) {
+            compactPendingRows(address);
+            int pendingBytes = Memory.getInt(address) - Memory.getInt(address + RANKED_BYTES);
+            int requiredBytes = ROWS + Memory.getInt(address) + pendingBytes + newRow.getLength();
+            address = requiredBytes > capacity ? getRecords().resizeRecord(keyId, requiredBytes) : address;
+        }
+        int rowBytes = Memory.getInt(address);
+        Memory.writeBytes(newRow.getArray(), 0, address + ROWS + rowBytes, newRow.getLength());
+        Memory.putInt(address, rowBytes + newRow.getLength());
+    }
+
+    private void compactPendingRows(long address) {
+        int rankedBytes = Memory.getInt(address + RANKED_BYTES);
+        int pendingOffset = ROWS + rankedBytes;
+        rows.clear();
+        rows.loadRows(address + pendingOffset, Memory.getInt(address) - rankedBytes, pending);
+        if (pending.size() < limit) {
+            return;
+        }
+        int threshold = rows.sortPendingRows(pending);
+        clearRecord();
+        int thresholdIndex = rows.writeRows(pending, 0, pending.size(), threshold, record);
+        Memory.writeBytes(record.getArray(), 0, address + pendingOffset, record.getLength());
+        Memory.putInt(address, rankedBytes + record.getLength());
+        if (thresholdIndex != NONE || Memory.getInt(address + THRESHOLD) >= pendingOffset) {
+            Memory.putInt(address + THRESHOLD, thresholdIndex == NONE ? 0 : pendingOffset + thresholdIndex);
+        }
+    }
+
+    /** Stores the ranked rows, and the pending ones from {@code firstPending}. */
+    private void replaceRecord(int keyId, int firstPending, int threshold) {
+        clearRecord();
+        record.reserve(ROWS);
+        record.setLength(ROWS);
+        int rankedThreshold = rows.writeRows(ranked, 0, ranked.size(), threshold, record);
+        ByteWriter.putInt(record.getArray(), RANKED_BYTES, record.getLength() - ROWS);
+        int pendingThreshold = rows.writeRows(pending, firstPending, pending.size(), threshold, record);
+        ByteWriter.putInt(record.getArray(), 0, record.getLength() - ROWS);
+        ByteWriter.putInt(record.getArray(), THRESHOLD, Math.max(0, Math.max(rankedThreshold, pendingThreshold)));
+        // A record that keeps its spare room need not move for the next pane's rows.
+        int capacity = getRecords().getRecordBytes(keyId);
+        if (capacity > 2 * record.getLength()) {
+            RecordBytes.replaceRecord(getRecords(), keyId, record);
+        } else {
+            Memory.writeBytes(record.getArray(), 0, getRecords().writeRecord(keyId, 0), record.getLength());
+        }
+    }
+
+    private void clearRecord() {
+        record = record.getLength() > MAX_KEPT_BUFFER_BYTES ? new ByteWriter() : record;
+        record.setLength(0);
     }
 
     private void emitWindow(int keyId, long startNanos, long endNanos) {
-        listBestRows(keyId, endNanos - 1);
-        if (cumulative && !candidates.isEmpty()) {
-            // All rows of a period expire together, so those beyond the limit never return.
-            while (ranked.getWorst(keyId) != candidates.topInt()) {
-                ranked.removeRow(keyId, ranked.getWorst(keyId));
-            }
-            updateThreshold(candidates.elements(), 0);
-        }
-        for (int i = 0; i < candidates.size(); i++) {
-            int row = candidates.getInt(i);
-            output.addResult(row, startNanos, endNanos, ((i + 1L) << Integer.SIZE) | ranks.getInt(i));
-            if (table.getWord(EXPIRY, row) <= endNanos) {
-                ranked.removeRow(keyId, row);
-            }
-        }
-    }
-
-    /** Sets {@link #candidates} and {@link #ranks} to the rows within the limit, and removes those that expire by {@code timeNanos}. */
-    private void listBestRows(int keyId, long timeNanos) {
-        candidates.clear();
-        ranks.clear();
-        for (int row = ranked.getBest(keyId); row != NONE; row = ranked.getWorse(row)) {
-            if (table.getWord(EXPIRY, row) <= timeNanos) {
-                ranked.removeRow(keyId, row);
-            } else if (tryAddRank(candidates.isEmpty() ? NONE : candidates.topInt(), row)) {
-                candidates.add(row);
-            } else {
+        for (int i = 0, rank = 0; i < ranked.size(); i++) {
+            rank = rows.computeRank(ranked, i, rank);
+            if (rank > limit) {
                 return;
             }
+            int row = ranked.getInt(i);
+            output.addResult(keyId, startNanos, endNanos, ((i + 1L) << Integer.SIZE) | rank);
+            output.setLastRow(rows.getBytes(), rows.getColumnStart(row), rows.getEnd(row) - rows.getColumnStart(row));
         }
-    }
-
-    /** Makes the last of the rows from {@code start} that have {@link #ranks} the threshold of its key, if they are a full set. */
-    private void updateThreshold(int[] rows, int start) {
-        if (!ranks.isEmpty() && (function == RankFunction.DENSE_RANK ? ranks.topInt() : ranks.size()) >= limit) {
-            int keyId = table.getKeyId(rows[start]);
-            if (keyId < thresholds.length) {
-                thresholds[keyId] = rows[start + ranks.size() - 1];
-            }
-        }
-    }
-
-    /** Replaces {@link #ranks} by those of the sorted rows from {@code start} that are within the limit, and returns their number. */
-    private int computeRanks(int[] rows, int start, int end) {
-        ranks.clear();
-        int i = start;
-        while (i < end && tryAddRank(i == start ? NONE : rows[i - 1], rows[i])) {
-            i++;
-        }
-        return ranks.size();
-    }
-
-    /** Appends the rank of {@code row}, which follows {@code previousRow}, unless it exceeds the limit. */
-    private boolean tryAddRank(int previousRow, int row) {
-        int rank = ranks.size() + 1;
-        if (previousRow != NONE) {
-            if (compareRows(previousRow, row, peerKeyCount) == 0) {
-                rank = ranks.topInt();
-            } else if (function == RankFunction.DENSE_RANK) {
-                rank = ranks.topInt() + 1;
-            }
-        }
-        return rank <= limit && ranks.add(rank);
-    }
-
-    /** Returns the index after the rows of {@code keyId} in {@link #sortedPendingRows}, which begin at {@code start} if there are any. */
-    private int findKeyEnd(int keyId, int start) {
-        int end = start;
-        while (end < sortedPendingRows.size() && table.getKeyId(sortedPendingRows.getInt(end)) == keyId) {
-            end++;
-        }
-        return end;
-    }
-
-    /** Returns the index after the rows from {@code start} that have one key and pane, or {@code maxEnd}. */
-    private int findGroupEnd(int[] rows, int start, int maxEnd) {
-        int end = start + 1;
-        while (end < maxEnd
-                && table.getKeyId(rows[start]) == table.getKeyId(rows[end])
-                && getPane(rows[start]) == getPane(rows[end])) {
-            end++;
-        }
-        return end;
-    }
-
-    private long getPane(int row) {
-        return table.getWord(PANE, row);
-    }
-
-    private int compareRows(int left, int right) {
-        return compareRows(left, right, order.length);
-    }
-
-    private int compareRows(int left, int right, int sortKeyCount) {
-        int comparison = 0;
-        for (int index = 0; comparison == 0 && index < sortKeyCount; index++) {
-            comparison = compareWithStored(index, table.getVector(FIRST_SORT_KEY + index), left, right);
-        }
-        return comparison;
-    }
-
-    private boolean ranksAfter(Vector[] sortValues, int row, int storedRow) {
-        int comparison = 0;
-        for (int index = 0; comparison == 0 && index < peerKeyCount; index++) {
-            comparison = compareWithStored(index, sortValues[index], row, storedRow);
-        }
-        return comparison > 0;
-    }
-
-    private int compareWithStored(int sortIndex, Vector values, int row, int storedRow) {
-        Vector stored = table.getVector(FIRST_SORT_KEY + sortIndex);
-        SortKey key = order[sortIndex];
-        if ((values.getMark(row) | stored.getMark(storedRow)) != Vector.PRESENT) {
-            int nullsLast = values.getMark(row) - stored.getMark(storedRow);
-            return key.nullsFirst() ? -nullsLast : nullsLast;
-        }
-        int ascending = VectorRows.compareValues(values, row, stored, storedRow);
-        return key.descending() ? -ascending : ascending;
     }
 }

@@ -3,8 +3,6 @@ package io.bullpen.runtime.keyed;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
-import io.bullpen.data.SqlType;
-import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.FilledWindows;
@@ -17,51 +15,46 @@ import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
-import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.KeyFilter;
+import io.bullpen.runtime.KeyedOperator;
 import io.bullpen.runtime.Step;
+import io.bullpen.runtime.state.KeyMapping;
+import io.bullpen.runtime.state.OperatorState;
+import io.bullpen.runtime.state.RowFormat;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a {@link PhysicalOperator.WholeKey} on a {@link RowTable}. Each row has an <em>expiry time</em>, from which it affects no
- * result. So the start of a step alone says which rows are obsolete, and a delta records no removals.
- *
- * <pre>
- * snapshot or delta: | for each block: byte count: varint | block, as by RowTable |
- * </pre>
+ * Runs a {@link PhysicalOperator.WholeKey} on records by key ID. The header is the {@link RowFormat} of the columns in those records.
  */
-public abstract class WholeKeyOperator implements StatefulOperator {
-    /** The index of the column that precedes those of the subclass. */
-    static final int EXPIRY = 0;
+public abstract class WholeKeyOperator implements KeyedOperator {
+    /** A pass over the keys loads this many at a time. */
+    static final int KEYS_PER_BATCH = 256;
 
-    private static final int MIN_COMPACTION_WEIGHT = 1 << 10;
+    /** The end of a step yields after this many calls of {@link #tryEmitWindows}. */
+    private static final int BATCHES_PER_YIELD = 32;
 
-    final RowTable table;
     final WindowOutput output;
     private final BoundColumns keyColumns;
     private final BufferPool.Borrower borrower;
     private final Supplier<int[]> keyIdBuffer;
-    private long compactionWeight = MIN_COMPACTION_WEIGHT;
+    private @Nullable OperatorState state;
 
     /** Every window that ends at or before this time has been emitted. */
     long emittedNanos = Long.MIN_VALUE;
 
-    WholeKeyOperator(
-            List<Expression> keys, List<ColumnReference> columns, InputBinder input, BatchConsumer downstream) {
-        table = new RowTable(
-                keys,
-                Stream.concat(Stream.of(createWordColumn("$expiry")), columns.stream())
-                        .toList());
+    WholeKeyOperator(List<Expression> keys, InputBinder input, BatchConsumer downstream) {
         output = new WindowOutput(downstream);
         keyColumns = new BoundColumns(keys, input);
         borrower = input.getPool().createBorrower();
         keyIdBuffer = borrower.bindIndexArray();
     }
 
-    public static StatefulOperator create(PhysicalOperator.WholeKey plan, InputBinder input, BatchConsumer downstream) {
+    public static KeyedOperator create(PhysicalOperator.WholeKey plan, InputBinder input, BatchConsumer downstream) {
         return switch (plan) {
             case TopRows top -> new TopRowsOperator(top, input, downstream);
             case SessionStarts starts -> new SessionStartsOperator(starts, input, downstream);
@@ -70,52 +63,56 @@ public abstract class WholeKeyOperator implements StatefulOperator {
         };
     }
 
-    static ColumnReference createWordColumn(String name) {
-        return new ColumnReference(name, SqlType.BIGINT);
-    }
+    abstract RowFormat getFormat();
 
-    /** Processes the current batch, whose rows have the given IDs in the table's keys. */
+    abstract void openStructures(OperatorState opened);
+
+    /** Processes the current batch, whose rows have the given key IDs. It may overwrite them. */
     abstract void addRows(int[] keyIds, int rowCount);
 
-    /** Adds the results of the windows that end after {@link #emittedNanos}, up to {@code limitNanos}, to the output. */
-    abstract void emitWindows(long limitNanos);
+    /**
+     * Adds the results of some keys in the windows that end after {@link #emittedNanos} and within {@code step} to the output. Returns
+     * false if the next call must continue with further keys.
+     */
+    abstract boolean tryEmitWindows(Step step);
 
-    /** Returns the end of the next window in which a live row has a result without further input, or {@code Long.MAX_VALUE}. */
-    abstract long findNextEndNanos(int row);
+    /** Copies the records of {@code sourceIds}, whose columns have {@code sourceFormat}, to the new keys {@code targetIds}. */
+    abstract void copyRecords(OperatorState source, RowFormat sourceFormat, int[] sourceIds, int[] targetIds);
 
-    /** Returns true if each key has exactly one row, whose index is the key's ID. That of a new key has expired. */
+    abstract void importBlock(LegacyBlock block);
+
+    /** Returns true if a later version of a key's row replaces the earlier ones in the formats 1 to 3. */
     boolean hasOneRowPerKey() {
         return true;
     }
 
-    /** Returns the rows that can still affect a result, in the order of their key IDs. */
-    int[] listLiveRows() {
-        return IntStream.range(0, table.size()).filter(this::isLive).toArray();
+    /** Emits the results that the output still holds. */
+    void emitResults() {
+        output.emitBatch();
     }
 
-    void retainRows(int[] rows) {
-        table.retainRows(rows);
-        compactionWeight = MIN_COMPACTION_WEIGHT + 2 * table.computeWeight();
+    final OperatorState getState() {
+        return Objects.requireNonNull(state, "the state is not open");
     }
 
-    void writeBlock(ByteWriter target, int[] rows) {
-        table.writeBlock(target, rows);
-    }
-
-    void restoreBlock(ByteReader source, KeyFilter filter) {
-        table.restoreBlock(source, filter, hasOneRowPerKey());
-    }
-
-    /** Gives each result the key of its row, as {@code columns}. */
+    /** Gives each result its key, as {@code columns}. */
     final void defineKeyColumns(List<ColumnReference> columns) {
         for (ColumnReference column : columns) {
             int keyIndex = columns.indexOf(column);
-            output.defineStored(column, () -> table.getKeys().getColumn(keyIndex));
+            output.defineKey(column, () -> getState().getKeys().getColumn(keyIndex));
         }
     }
 
-    final boolean isLive(int row) {
-        return table.getWord(EXPIRY, row) > emittedNanos;
+    @Override
+    public final boolean tryOpenState(OperatorState opened) {
+        var header = new ByteReader(opened.getHeader());
+        if (header.getRemaining() > 0
+                && !RowFormat.readFrom(header).getFields().equals(getFormat().getFields())) {
+            return false;
+        }
+        state = opened;
+        openStructures(opened);
+        return true;
     }
 
     @Override
@@ -131,100 +128,70 @@ public abstract class WholeKeyOperator implements StatefulOperator {
     @Override
     public final void acceptBatch(int rowCount) {
         int[] keyIds = keyIdBuffer.get();
-        table.getKeys().internKeys(keyColumns.readVectors(), rowCount, keyIds);
-        while (hasOneRowPerKey() && table.size() < table.getKeys().size()) {
-            table.setWord(EXPIRY, table.addRow(table.size()), Long.MIN_VALUE);
-        }
+        getState().getKeys().internKeys(keyColumns.readVectors(), rowCount, keyIds);
         addRows(keyIds, rowCount);
         borrower.returnBuffers();
-        if (table.computeWeight() >= compactionWeight) {
-            retainRows(listLiveRows());
-        }
     }
 
     @Override
     public final void finishStep(Step step) {
-        emitWindows(step.end().timeNanos());
-        output.emitBatch();
-        emittedNanos = step.end().timeNanos();
-    }
-
-    @Override
-    public final void writeSnapshot(ByteWriter target) {
-        writeRows(target, listLiveRows());
-        table.takeChangedRows();
-    }
-
-    @Override
-    public final void writeDelta(ByteWriter target) {
-        writeRows(
-                target,
-                Arrays.stream(listLiveRows())
-                        .filter(table.takeChangedRows()::get)
-                        .toArray());
-    }
-
-    @Override
-    public final void restoreState(List<ByteSlice> snapshotAndDeltas, KeyFilter filter) {
-        for (ByteSlice part : snapshotAndDeltas.reversed()) {
-            ByteReader source = new ByteReader(part);
-            while (source.getRemaining() > 0) {
-                restoreBlock(new ByteReader(source.readSlice()), filter);
-            }
+        while (!tryFinishStep(step)) {
+            // Only the graph has other work to do between the parts.
         }
     }
 
     @Override
-    public final KeyList listKeys() {
-        int[] rows = listLiveRows();
-        int[] keyStarts = IntStream.rangeClosed(0, rows.length)
-                .filter(i -> i == 0 || i == rows.length || table.getKeyId(rows[i]) != table.getKeyId(rows[i - 1]))
-                .toArray();
-        return new KeyList() {
-            @Override
-            public int size() {
-                return keyStarts.length - 1;
-            }
+    public final boolean tryFinishStep(Step step) {
+        boolean finished = false;
+        for (int i = 0; i < BATCHES_PER_YIELD && !finished; i++) {
+            finished = tryEmitWindows(step);
+            getState().releaseAddresses();
+        }
+        emitResults();
+        if (finished) {
+            emittedNanos = step.end().timeNanos();
+        }
+        return finished;
+    }
 
-            @Override
-            public Vector[] gatherKeys(int[] indexes) {
-                int[] keyIds = Arrays.stream(indexes)
-                        .map(index -> table.getKeyId(rows[keyStarts[index]]))
-                        .toArray();
-                return table.getKeys().gatherKeys(keyIds, keyIds.length);
-            }
+    @Override
+    public void writeHeader(ByteWriter target) {
+        getFormat().writeTo(target);
+    }
 
-            @Override
-            public void writeSnapshot(ByteWriter target, int[] indexes) {
-                writeRows(target, streamRows(indexes).toArray());
-            }
+    @Override
+    public final void copyKeys(OperatorState source, KeyMapping keys) {
+        RowFormat sourceFormat = RowFormat.readFrom(new ByteReader(source.getHeader()));
+        for (int start = 0; start < keys.size(); start += KEYS_PER_BATCH) {
+            int end = Math.min(start + KEYS_PER_BATCH, keys.size());
+            copyRecords(
+                    source,
+                    sourceFormat,
+                    Arrays.copyOfRange(keys.sourceIds(), start, end),
+                    Arrays.copyOfRange(keys.targetIds(), start, end));
+            source.releaseAddresses();
+            getState().releaseAddresses();
+        }
+    }
 
-            @Override
-            public long getPendingNanos(int[] indexes) {
-                return streamRows(indexes)
-                                .mapToLong(WholeKeyOperator.this::findNextEndNanos)
-                                .reduce(Long.MAX_VALUE, Math::min)
-                        - 1;
+    @Override
+    public final void importSnapshot(List<ByteSlice> snapshotAndDeltas, KeyFilter filter) {
+        var importedKeys = new IntOpenHashSet();
+        for (ByteSlice part : snapshotAndDeltas.reversed()) {
+            ByteReader source = new ByteReader(part);
+            while (source.getRemaining() > 0) {
+                importBlock(LegacyBlock.readFrom(
+                        new ByteReader(source.readSlice()),
+                        getState().getKeys(),
+                        filter,
+                        keyId -> !hasOneRowPerKey() || importedKeys.add(keyId)));
+                getState().releaseAddresses();
             }
-
-            private IntStream streamRows(int[] indexes) {
-                return Arrays.stream(indexes)
-                        .flatMap(index -> Arrays.stream(rows, keyStarts[index], keyStarts[index + 1]));
-            }
-        };
+        }
     }
 
     @Override
     public long getRetainedBytes() {
-        return table.getRetainedBytes() + output.getRetainedBytes();
-    }
-
-    private void writeRows(ByteWriter target, int[] rows) {
-        ByteWriter block = new ByteWriter();
-        for (int start = 0; start < rows.length; start += Vector.BATCH_CAPACITY) {
-            block.setLength(0);
-            writeBlock(block, Arrays.copyOfRange(rows, start, Math.min(start + Vector.BATCH_CAPACITY, rows.length)));
-            target.writeSlice(block.toSlice());
-        }
+        return output.getRetainedBytes();
     }
 }

@@ -1,28 +1,36 @@
 package io.bullpen.runtime.keyed;
 
+import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.state.RowFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 
-/** Collects results, each for a window and a stored row, and emits them in batches. A column is computed when it is read. */
+/** Collects results, each for a window and a key, and some with a stored row, and emits them in batches. A column is computed when it is read. */
 final class WindowOutput {
     private static final long SEQUENCE = -1;
 
+    /** A batch ends once its stored rows have this size. */
+    private static final int MAX_ROW_BYTES = 1 << 18;
+
     private final BatchConsumer downstream;
     private final Map<ColumnReference, Consumer<Vector>> writersByColumn = new HashMap<>();
-    private final IntArrayList rows = new IntArrayList();
+    private final IntArrayList keyIds = new IntArrayList();
+    private final IntArrayList rowStarts = new IntArrayList();
     private final LongArrayList tags = new LongArrayList();
     private final LongArrayList starts = new LongArrayList();
     private final LongArrayList ends = new LongArrayList();
+    private ByteWriter rowBytes = new ByteWriter();
 
     WindowOutput(BatchConsumer downstream) {
         this.downstream = downstream;
@@ -31,7 +39,7 @@ final class WindowOutput {
     }
 
     int size() {
-        return rows.size();
+        return keyIds.size();
     }
 
     /** Returns what the operator has passed with the result at {@code index} of the batch. */
@@ -54,9 +62,19 @@ final class WindowOutput {
         });
     }
 
-    /** Defines a column as the value of each result's row in {@code stored}. */
-    void defineStored(ColumnReference column, Supplier<Vector> stored) {
-        defineColumn(column, target -> target.gather(stored.get(), rows.elements(), size()));
+    /** Defines a column as the value of each result's key ID in {@code keyColumn}. */
+    void defineKey(ColumnReference column, Supplier<Vector> keyColumn) {
+        defineColumn(column, target -> target.gather(keyColumn.get(), keyIds.elements(), size()));
+    }
+
+    /** Defines {@code columns} as the fields of each result's row, which has {@code format}. */
+    void defineRowColumns(List<ColumnReference> columns, RowFormat format) {
+        for (ColumnReference column : columns) {
+            int fieldIndex = columns.indexOf(column);
+            defineColumn(
+                    column,
+                    target -> format.readField(fieldIndex, rowBytes.getArray(), rowStarts.elements(), size(), target));
+        }
     }
 
     void defineBounds(ColumnReference windowStart, ColumnReference windowEnd) {
@@ -78,20 +96,29 @@ final class WindowOutput {
     }
 
     /** Emits the earlier results first if they fill a batch. */
-    void addResult(int row, long startNanos, long endNanos, long tag) {
-        if (size() == Vector.BATCH_CAPACITY) {
+    void addResult(int keyId, long startNanos, long endNanos, long tag) {
+        if (size() == Vector.BATCH_CAPACITY || rowBytes.getLength() > MAX_ROW_BYTES) {
             emitBatch();
         }
-        rows.add(row);
+        keyIds.add(keyId);
         tags.add(tag);
         starts.add(startNanos);
         ends.add(endNanos);
     }
 
+    /** Gives the latest result a copy of a row. */
+    void setLastRow(byte[] source, int offset, int length) {
+        rowStarts.add(rowBytes.getLength());
+        rowBytes.writeBytes(source, offset, length);
+    }
+
     void emitBatch() {
         if (size() > 0) {
             downstream.acceptBatch(size());
-            rows.clear();
+            keyIds.clear();
+            rowStarts.clear();
+            rowBytes = rowBytes.getLength() > 2 * MAX_ROW_BYTES ? new ByteWriter() : rowBytes;
+            rowBytes.setLength(0);
             tags.clear();
             starts.clear();
             ends.clear();
@@ -99,6 +126,6 @@ final class WindowOutput {
     }
 
     long getRetainedBytes() {
-        return (long) rows.elements().length * writersByColumn.size() * Long.BYTES;
+        return (long) keyIds.elements().length * writersByColumn.size() * Long.BYTES + rowBytes.getArray().length;
     }
 }

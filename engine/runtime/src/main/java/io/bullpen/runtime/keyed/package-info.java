@@ -3,7 +3,8 @@
  *
  * <pre>
  * batch --> WholeKeyOperator --> WindowOutput --> batches of results
- *             RowTable           rows by key; compaction, snapshots and deltas
+ *             RecordOperator     a record of rows per key: top rows, filled windows
+ *             SessionBounds      the latest session of each key
  * </pre>
  */
 package io.bullpen.runtime.keyed;

@@ -200,13 +200,6 @@ public final class KeyTable {
         }
     }
 
-    /** Frees the strings of a table that is no longer used, also for the vectors that were gathered from it. */
-    public void discardStrings() {
-        Arrays.stream(columns)
-                .flatMap(column -> Stream.ofNullable(column.getInterner()))
-                .forEach(interner -> interner.getDictionary().discardEntries());
-    }
-
     public boolean hasFullDictionary() {
         for (KeyColumn column : columns) {
             StringInterner interner = column.getInterner();

@@ -1,5 +1,11 @@
 package io.bullpen.runtime.window;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
 /** Pairs of a key ID and a group, which are merged, emitted or written as one batch. */
 final class GroupBatch {
     /** Small enough that the groups stay in the L2 cache while each accumulator passes over them. */
@@ -28,6 +34,31 @@ final class GroupBatch {
             selected.groups[i] = groups[rows[i]];
         }
         return selected;
+    }
+
+    /** Returns the pairs to whose key IDs {@code mapping} assigns one that is not negative, with that ID. */
+    GroupBatch mapKeys(IntUnaryOperator mapping) {
+        int[] mappedIds = Arrays.stream(keyIds).map(mapping).toArray();
+        int[] rows =
+                IntStream.range(0, size()).filter(row -> mappedIds[row] >= 0).toArray();
+        return new GroupBatch(mappedIds, groups).selectRows(rows, rows.length);
+    }
+
+    /** Returns copies of the pairs in [start, end), each with at most {@link #CAPACITY}. */
+    List<GroupBatch> listBatches(int start, int end) {
+        List<GroupBatch> batches = new ArrayList<>();
+        for (int first = start; first < end; first += CAPACITY) {
+            int last = Math.min(first + CAPACITY, end);
+            batches.add(
+                    new GroupBatch(Arrays.copyOfRange(keyIds, first, last), Arrays.copyOfRange(groups, first, last)));
+        }
+        return batches;
+    }
+
+    /** Returns the index of the first key ID that is at least {@code keyId}. The key IDs must ascend. */
+    int findLowerBound(int keyId) {
+        int index = Arrays.binarySearch(keyIds, keyId);
+        return index < 0 ? ~index : index;
     }
 
     int size() {

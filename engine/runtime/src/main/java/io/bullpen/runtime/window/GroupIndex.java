@@ -3,7 +3,7 @@ package io.bullpen.runtime.window;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntIterators;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +26,34 @@ final class GroupIndex {
     private int[] groups = {};
     private int size;
 
+    /** The key ID of the first element of {@code denseGroups}. No key has a lower one. */
+    private int firstKeyId;
+
+    /** Requires an empty index. */
+    void setFirstKeyId(int keyId) {
+        firstKeyId = keyId;
+    }
+
+    /** Returns all groups, in the order of their key IDs. The loop over the array has no branch. */
+    GroupBatch listSortedGroups() {
+        int[] sortedKeyIds = new int[size];
+        int[] sortedGroups = new int[size];
+        int denseCount = size - (sparseGroups == null ? 0 : sparseGroups.size());
+        for (int slot = 0, count = 0; count < denseCount; slot++) {
+            sortedKeyIds[count] = firstKeyId + slot;
+            sortedGroups[count] = denseGroups[slot];
+            count += -denseGroups[slot] >>> 31;
+        }
+        if (sparseGroups != null) {
+            IntIterators.unwrap(sparseGroups.keySet().iterator(), sortedKeyIds, denseCount, size - denseCount);
+            IntArrays.unstableSort(sortedKeyIds, denseCount, size);
+            for (int i = denseCount; i < size; i++) {
+                sortedGroups[i] = sparseGroups.get(sortedKeyIds[i]);
+            }
+        }
+        return new GroupBatch(sortedKeyIds, sortedGroups);
+    }
+
     int size() {
         return size;
     }
@@ -35,30 +63,22 @@ final class GroupIndex {
         return groups;
     }
 
-    int[] listKeys() {
-        return Arrays.copyOf(keyIds, size);
-    }
-
     List<GroupBatch> listBatches() {
-        List<GroupBatch> batches = new ArrayList<>();
-        for (int start = 0; start < size; start += GroupBatch.CAPACITY) {
-            int end = Math.min(start + GroupBatch.CAPACITY, size);
-            batches.add(new GroupBatch(Arrays.copyOfRange(keyIds, start, end), Arrays.copyOfRange(groups, start, end)));
-        }
-        return batches;
+        return new GroupBatch(keyIds, groups).listBatches(0, size);
     }
 
     /** Returns the group of the key, or {@link AggregateTable#EMPTY_GROUP}. */
     int findGroup(int keyId) {
-        if (keyId < denseGroups.length) {
-            return denseGroups[keyId];
+        if (keyId - firstKeyId < denseGroups.length) {
+            return denseGroups[keyId - firstKeyId];
         }
         return sparseGroups == null ? AggregateTable.EMPTY_GROUP : sparseGroups.get(keyId);
     }
 
     /** Is {@link #findGroup} without the hash map, so that a loop over it has no call. */
     int findDenseGroup(int keyId) {
-        return keyId < denseGroups.length ? denseGroups[keyId] : AggregateTable.EMPTY_GROUP;
+        int slot = keyId - firstKeyId;
+        return slot < denseGroups.length ? denseGroups[slot] : AggregateTable.EMPTY_GROUP;
     }
 
     void addGroup(int keyId, int group) {
@@ -73,14 +93,14 @@ final class GroupIndex {
 
     /** Prepares for up to {@code addedCount} more groups, whose key IDs are below {@code keyCount}. */
     void reserveKeys(int keyCount, int addedCount) {
-        int slotCount = (int) Math.min(keyCount, MAX_SLOTS_PER_GROUP * ((long) size + addedCount));
+        int slotCount = (int) Math.min(keyCount - firstKeyId, MAX_SLOTS_PER_GROUP * ((long) size + addedCount));
         if (slotCount <= denseGroups.length) {
             return;
         }
         denseGroups = IntArrays.grow(denseGroups, slotCount);
         Int2IntOpenHashMap previous = sparseGroups;
         if (previous != null) {
-            sparseGroups = denseGroups.length < keyCount ? new Int2IntOpenHashMap(previous.size()) : null;
+            sparseGroups = denseGroups.length < keyCount - firstKeyId ? new Int2IntOpenHashMap(previous.size()) : null;
             previous.int2IntEntrySet().fastForEach(entry -> putEntry(entry.getIntKey(), entry.getIntValue()));
         }
     }
@@ -104,8 +124,8 @@ final class GroupIndex {
     }
 
     private void putEntry(int keyId, int group) {
-        if (keyId < denseGroups.length) {
-            denseGroups[keyId] = group;
+        if (keyId - firstKeyId < denseGroups.length) {
+            denseGroups[keyId - firstKeyId] = group;
             return;
         }
         if (sparseGroups == null) {

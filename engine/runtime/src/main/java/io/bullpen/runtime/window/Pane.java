@@ -4,6 +4,9 @@ import static io.bullpen.runtime.window.aggregate.AggregateTable.EMPTY_GROUP;
 
 import io.bullpen.runtime.window.aggregate.AggregateTable;
 import io.bullpen.runtime.window.aggregate.GroupedRows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -20,7 +23,6 @@ final class Pane {
     private final GroupIndex groups;
     private final LongConsumer sizeListener;
     private long reportedBytes;
-    private boolean changed;
 
     /** Creates a pane with the empty {@code groups}, which passes each change of its memory to {@code sizeListener}. */
     Pane(long index, AggregateTable aggregates, GroupIndex groups, LongConsumer sizeListener) {
@@ -34,23 +36,44 @@ final class Pane {
         return index;
     }
 
-    void markChanged() {
-        changed = true;
-    }
-
-    /** Returns false if no group has changed since the previous call. */
-    boolean takeChanged() {
-        boolean wasChanged = changed;
-        changed = false;
-        return wasChanged;
-    }
-
     List<GroupBatch> listBatches() {
         return groups.listBatches();
     }
 
-    int[] listKeys() {
-        return groups.listKeys();
+    int size() {
+        return groups.size();
+    }
+
+    /** Returns all groups, in the order of their key IDs. */
+    GroupBatch listSortedGroups() {
+        return groups.listSortedGroups();
+    }
+
+    void markKeys(BitSet keyIds) {
+        listBatches().forEach(batch -> Arrays.stream(batch.getKeyIds()).forEach(keyIds::set));
+    }
+
+    /** Returns the group of each of {@code keyIds}, which are below {@code keyCount}, and creates those that are missing. */
+    int[] getOrCreateGroups(int[] keyIds, int keyCount) {
+        int[] keyGroups = new int[keyIds.length];
+        reserveKeys(keyCount, keyIds.length);
+        assignGroups(keyIds, GroupedRows.ofAllRows(keyGroups, keyIds.length));
+        return keyGroups;
+    }
+
+    /** Releases the groups of the keys that {@code other} lacks. */
+    void retainKeysOf(Pane other) {
+        GroupBatch all = listSortedGroups();
+        var released = new IntArrayList();
+        groups.clear();
+        for (int i = 0; i < all.size(); i++) {
+            if (other.containsKey(all.getKeyIds()[i])) {
+                groups.addGroup(all.getKeyIds()[i], all.getGroups()[i]);
+            } else {
+                released.add(all.getGroups()[i]);
+            }
+        }
+        aggregates.releaseGroups(released.elements(), released.size());
     }
 
     /** Returns the group of the key, or {@link AggregateTable#EMPTY_GROUP}. */

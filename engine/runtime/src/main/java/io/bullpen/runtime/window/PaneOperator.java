@@ -23,9 +23,6 @@ abstract sealed class PaneOperator implements Operator permits PaneAggregateOper
         return keys.stream().map(NamedExpression::expression).toList();
     }
 
-    /** Emits the groups that {@code step} has completed. */
-    abstract void emitCompletedGroups(Step step);
-
     @Override
     public final ColumnReader bindOutput(ColumnReference column) {
         return output.bindColumn(column);
@@ -37,34 +34,7 @@ abstract sealed class PaneOperator implements Operator permits PaneAggregateOper
     }
 
     @Override
-    public final void finishStep(Step step) {
-        table.finishStep();
-        emitCompletedGroups(step);
-    }
-
-    @Override
-    public final long getIdleEndNanos() {
+    public long getIdleEndNanos() {
         return table.getOpenPaneEndNanos();
-    }
-
-    @Override
-    public final long getRetainedBytes() {
-        return table.getRetainedBytes();
-    }
-
-    @Override
-    public final long getOwnedBytes() {
-        return table.getOwnedBytes();
-    }
-
-    /** A set passes through three buffers on its way into a snapshot. */
-    @Override
-    public final long getExtraPeakBytes() {
-        return 2 * table.getAggregates().estimateDistinctBytes();
-    }
-
-    @Override
-    public final long getLargestKeyBytes() {
-        return table.getAggregates().estimateLargestSetBytes();
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.window;
 
+import io.bullpen.data.Position;
 import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.runtime.Runs;
 import io.bullpen.runtime.Step;
@@ -9,7 +10,6 @@ import io.bullpen.runtime.window.aggregate.GroupedRows;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.Collection;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The panes of an operator that have a row, with the keys and the aggregates to which they refer. */
@@ -18,7 +18,6 @@ final class PaneTable {
     private static final int CACHED_PANE_COUNT = 8;
 
     private final TimeGrid grid;
-    private final SharedKeyTable sharedKeys;
     private final AggregateTable aggregates;
 
     private final Long2ObjectSortedMap<Pane> panes = new Long2ObjectRBTreeMap<>();
@@ -31,18 +30,26 @@ final class PaneTable {
     private long stepFirstPaneIndex = Long.MIN_VALUE;
     private long stepLastPaneIndex = Long.MAX_VALUE;
 
-    PaneTable(TimeGrid grid, SharedKeyTable sharedKeys, AggregateTable aggregates) {
+    PaneTable(TimeGrid grid, KeyTable keys, AggregateTable aggregates) {
         this.grid = grid;
-        this.sharedKeys = sharedKeys;
         this.aggregates = aggregates;
-        keys = sharedKeys.getCurrentTable(0);
+        this.keys = keys;
     }
 
     TimeGrid getGrid() {
         return grid;
     }
 
-    /** Returns the table to which key IDs refer until the next {@link #compactKeys}. */
+    /** Returns a position that precedes all rows of a pane. {@code Long.MIN_VALUE} is the time of a group without a value. */
+    Position getPaneStart(long paneIndex) {
+        return Position.atTime(grid.isStartInRange(paneIndex) ? grid.getStartNanos(paneIndex) : Long.MIN_VALUE + 1);
+    }
+
+    /** Sets the table to which the key IDs of all panes refer. */
+    void setKeys(KeyTable newKeys) {
+        keys = newKeys;
+    }
+
     KeyTable getKeys() {
         return keys;
     }
@@ -104,14 +111,6 @@ final class PaneTable {
         }
     }
 
-    /** Adds each of {@code sources} to the group of its key in {@code target}, and returns those groups. */
-    int[] mergeGroups(AggregateTable.Scope scope, GroupBatch sources, Pane target) {
-        int[] groups = new int[sources.size()];
-        assignGroups(target, sources.getKeyIds(), GroupedRows.ofAllRows(groups, groups.length));
-        aggregates.mergeGroups(scope, sources.getGroups(), groups, groups.length);
-        return groups;
-    }
-
     boolean isEmpty() {
         return panes.isEmpty();
     }
@@ -125,58 +124,37 @@ final class PaneTable {
         return panes.values();
     }
 
-    /** Returns the panes in [startIndex, endIndex), oldest first. */
-    List<Pane> listPanes(long startIndex, long endIndex) {
-        return List.copyOf(panes.subMap(startIndex, endIndex).values());
-    }
-
-    /** Returns a pane whose groups the caller may change. So does {@link #getOldestPane}. */
     Pane getOrCreatePane(long paneIndex) {
         Pane pane = panes.get(paneIndex);
         if (pane == null) {
-            pane = createDetachedPane(paneIndex);
+            pane = new Pane(paneIndex, aggregates, spareIndex, change -> paneBytes += change);
+            spareIndex = new GroupIndex();
             panes.put(paneIndex, pane);
         }
-        pane.markChanged();
         return pane;
-    }
-
-    /** Returns a pane that is not among {@link #getPanes}. */
-    Pane createDetachedPane(long paneIndex) {
-        Pane pane = new Pane(paneIndex, aggregates, spareIndex, change -> paneBytes += change);
-        spareIndex = new GroupIndex();
-        return pane;
-    }
-
-    void releaseDetachedPane(Pane pane) {
-        spareIndex = pane.releaseGroups();
     }
 
     void removePane(Pane pane) {
         panes.remove(pane.getIndex());
-        releaseDetachedPane(pane);
+        spareIndex = pane.releaseGroups();
     }
 
-    /** Moves the keys that are in a pane to the shared table if that was replaced, and returns true if so. */
-    boolean compactKeys() {
-        KeyTable previous = keys;
-        keys = sharedKeys.getCurrentTable(aggregates.getPeakGroupCount());
-        if (keys.equals(previous)) {
-            return false;
+    int countGroups() {
+        int groupCount = 0;
+        for (Pane pane : panes.values()) {
+            groupCount += pane.size();
         }
-        getPanes().forEach(pane -> pane.renumberKeys(batch -> sharedKeys.copyKeys(previous, batch)));
-        return true;
+        return groupCount;
     }
 
-    /** Includes at most a key per group, so that a query's size does not depend on the keys of other queries. */
+    /** Frees the arrays of a table that has no pane. */
+    void releaseMemory() {
+        aggregates.releaseMemory();
+        spareIndex = new GroupIndex();
+    }
+
+    /** Omits the keys. */
     long getRetainedBytes() {
-        return keys.getRetainedBytes()
-                        * Math.min(keys.size(), aggregates.getPeakGroupCount())
-                        / Math.max(keys.size(), 1)
-                + getOwnedBytes();
-    }
-
-    long getOwnedBytes() {
         return aggregates.getRetainedBytes() + paneBytes + spareIndex.getRetainedBytes();
     }
 }

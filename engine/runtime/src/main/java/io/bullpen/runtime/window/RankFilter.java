@@ -1,5 +1,7 @@
 package io.bullpen.runtime.window;
 
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
@@ -69,7 +71,7 @@ public final class RankFilter implements RowFilter {
         int candidateCount = 0;
         for (int i = 0; i < rowCount; i++) {
             LongHeapPriorityQueue heap = heaps.get(partitionIds[rows[i]]);
-            long score = computeScore(values, rows[i]);
+            long score = computeScore(sortKey, values, rows[i]);
             if (canBeWithinLimit(heap, score)) {
                 addScore(heap, score);
                 rows[candidateCount++] = rows[i];
@@ -80,7 +82,7 @@ public final class RankFilter implements RowFilter {
         mask.clear();
         for (int i = 0; i < candidateCount; i++) {
             int row = rows[i];
-            if (canBeWithinLimit(heaps.get(partitionIds[row]), computeScore(values, row))) {
+            if (canBeWithinLimit(heaps.get(partitionIds[row]), computeScore(sortKey, values, row))) {
                 maskWords[row / Long.SIZE] |= 1L << row;
             }
         }
@@ -141,14 +143,19 @@ public final class RankFilter implements RowFilter {
         heap.enqueue(score);
     }
 
-    /** NULL, and a decimal beyond 64 bits, tie with the extreme values of a word. */
-    private long computeScore(Vector values, int row) {
+    /** NULL, and a decimal beyond 64 bits, tie with the extreme values of a word. So do strings with equal first bytes. */
+    public static long computeScore(SortKey sortKey, Vector values, int row) {
         if (values.getMark(row) != Vector.PRESENT) {
             return sortKey.nullsFirst() ? Long.MAX_VALUE : Long.MIN_VALUE;
         }
         long word = values.getWords()[row];
         if (values.getType().kind() == TypeKind.DOUBLE) {
             word ^= (word >> 63) & Long.MAX_VALUE;
+        } else if (values.getType().kind() == TypeKind.VARCHAR) {
+            StringDictionary dictionary = values.getDictionary();
+            int length = Math.min(dictionary.getLength((int) word), Long.BYTES - 1);
+            long prefix = ByteReader.getPartialLong(dictionary.getBytes(), dictionary.getOffset((int) word), length);
+            word = Long.reverseBytes(prefix) ^ Long.MIN_VALUE;
         } else if (values.isWide() && values.getHighWord(row) != word >> 63) {
             word = values.getHighWord(row) < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
         }

@@ -6,7 +6,7 @@ import io.bullpen.runtime.state.KeyTable;
 import java.util.List;
 
 /**
- * The key table of all window operators of a stage that have the same key columns. One table stays in the cache, and
+ * The key table of all pane aggregates of a stage that have the same key columns. One table stays in the cache, and
  * holds each string once.
  *
  * <p>No key is ever removed, because most return in the next pane. Once the keys far outnumber the groups, a new table
@@ -28,18 +28,6 @@ public final class SharedKeyTable {
 
     public long getRetainedBytes() {
         return table.getRetainedBytes();
-    }
-
-    /** Precedes {@link #clear} if no emitted row that refers to the keys is still buffered. */
-    public void discardStrings() {
-        table.discardStrings();
-    }
-
-    /** Frees all keys, after the last operator that used them has been discarded. */
-    public void clear() {
-        table = KeyTable.createShared(types);
-        largestGroupCount = 0;
-        copiedKeyCount = 0;
     }
 
     /** Returns the table for an operator that has had up to {@code peakGroupCount} groups at a time. */

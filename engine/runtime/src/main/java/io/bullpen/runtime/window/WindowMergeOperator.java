@@ -1,112 +1,337 @@
 package io.bullpen.runtime.window;
 
+import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.InputBinder;
-import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.KeyFilter;
+import io.bullpen.runtime.KeyedOperator;
 import io.bullpen.runtime.Step;
+import io.bullpen.runtime.state.KeyMapping;
+import io.bullpen.runtime.state.KeyTable;
+import io.bullpen.runtime.state.OperatorState;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
+import io.bullpen.runtime.window.aggregate.AggregateTable.Scope;
+import io.bullpen.runtime.window.aggregate.GroupCodec;
+import io.bullpen.runtime.window.aggregate.GroupedRows;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Runs {@link PhysicalOperator.WindowMerge}. A result has the last nanosecond of its window as its time. */
-public final class WindowMergeOperator extends PaneOperator implements StatefulOperator {
+/**
+ * Runs {@link PhysicalOperator.WindowMerge}. Its table of panes is a write buffer, which it flushes to {@link StoredPanes} at a cut, before
+ * a window needs it, and when it is full. A result has the last nanosecond of its window as its time.
+ *
+ * <pre>
+ * header: | ordered: byte | emitted index: varint | directory, as by StoredPanes |
+ * </pre>
+ */
+public final class WindowMergeOperator extends PaneOperator implements KeyedOperator {
+    /** The write buffer is flushed when its groups have this size, and is freed if it has twice this size in all. */
+    private static final long MAX_BUFFER_BYTES = 32 << 20;
+
+    /** The size of a group's entries in the index of its pane. */
+    private static final int INDEX_BYTES = 12;
+
+    /** The arrays for merging segments are freed after a step if they have more than this size. */
+    private static final long MAX_KEPT_MERGE_BYTES = 4 << 20;
+
+    /** The end of a step yields after it has read and written about this much, which takes a few milliseconds. */
+    private static final long BYTES_PER_YIELD = 1 << 20;
+
+    /** A result costs about as much as this many stored bytes. */
+    private static final long BYTES_PER_RESULT = 128;
+
+    private final PhysicalOperator.WindowMerge plan;
     private final TimeGrid grid;
-
     private final RowGrouper input;
-    private final WindowSnapshots snapshots;
-    private final WindowAssembler assembler;
+    private final int maxBufferedGroupCount;
+    private @Nullable WindowAssembler assembler;
+    private @Nullable StoredPanes stored;
 
     /** Every window that ends at or before the start of this pane has been emitted. */
     private long emittedIndex = Long.MIN_VALUE;
 
-    /** True if panes have gained groups that the assembler has not seen. */
-    private boolean restored;
+    /** True if the buffer may have groups of closed panes, from which state has already been derived. */
+    private boolean bufferHasClosedPanes;
 
-    private long windowStartIndex;
+    // The window that is being emitted, and the table of the groups in the current batch.
     private long windowEndIndex;
+    private @Nullable KeyRange nextRange;
+    private AggregateTable emittedAggregates;
 
-    public WindowMergeOperator(
-            PhysicalOperator.WindowMerge plan, SharedKeyTable keys, InputBinder binder, BatchConsumer downstream) {
+    /** The remaining groups of a window that is emitted from the oldest pane of the buffer. */
+    private final Deque<GroupBatch> bufferedResults = new ArrayDeque<>();
 
+    private long resultCount;
+
+    public WindowMergeOperator(PhysicalOperator.WindowMerge plan, InputBinder binder, BatchConsumer downstream) {
         AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
-        WindowGrid windows = new WindowGrid(plan.window());
-        super(new PaneTable(windows.getPanes(), keys, aggregates), plan.keys(), downstream);
+        List<Expression> keys = listExpressions(plan.keys());
+        var noKeys = new KeyTable(keys.stream().map(Expression::type).toList());
+        super(new PaneTable(new WindowGrid(plan.window()).getPanes(), noKeys, aggregates), plan.keys(), downstream);
+        this.plan = plan;
         grid = table.getGrid();
-        snapshots = new WindowSnapshots(table);
-        AggregateTable.Input partials = aggregates.bindPartials(binder);
-        input = new RowGrouper(table, listExpressions(plan.keys()), binder, batch -> {
-            partials.addRows(batch);
-            snapshots.markChanged(batch.groups(), batch.size());
-        });
-        assembler = switch (plan.window().kind()) {
-            case TUMBLE, CUMULATE -> new CumulativeAssembler(windows, table, snapshots);
-            case HOP -> HopAssembler.create(plan.window(), table);
-        };
-
+        emittedAggregates = aggregates;
+        maxBufferedGroupCount = (int) (MAX_BUFFER_BYTES / (aggregates.getGroupBytes() + INDEX_BYTES));
+        input = new RowGrouper(table, keys, binder, aggregates.bindPartials(binder));
         output.defineColumn(
-                plan.windowStart(), (batch, target) -> fillBoundary(target, batch.size(), windowStartIndex));
+                plan.windowStart(),
+                (batch, target) ->
+                        fillBoundary(target, batch.size(), getAssembler().findStartIndex(windowEndIndex)));
         output.defineColumn(plan.windowEnd(), (batch, target) -> fillBoundary(target, batch.size(), windowEndIndex));
         for (int i = 0; i < plan.calls().size(); i++) {
             int callIndex = i;
             output.defineColumn(
                     plan.calls().get(i).toReference(),
-                    (batch, target) -> aggregates.computeResults(callIndex, batch.getGroups(), batch.size(), target));
+                    (batch, target) ->
+                            emittedAggregates.computeResults(callIndex, batch.getGroups(), batch.size(), target));
         }
+    }
+
+    /** Segments name their states, so only a change between ordered and unordered input needs a copy. */
+    @Override
+    public boolean tryOpenState(OperatorState state) {
+        var header = new ByteReader(state.getHeader());
+        boolean isNew = header.getRemaining() == 0;
+        if (!isNew && (header.readByte() != 0) != plan.ordered()) {
+            return false;
+        }
+        table.setKeys(state.getKeys());
+        stored = createStoredPanes(state, plan.ordered());
+        assembler = new WindowAssembler(plan.window(), stored);
+        if (!isNew) {
+            emittedIndex = header.readVarint();
+            stored.readDirectory(header);
+        }
+        return true;
     }
 
     @Override
     public void acceptBatch(int rowCount) {
         input.addBatch(rowCount);
+        limitBuffer();
     }
 
     @Override
-    void emitCompletedGroups(Step step) {
+    public void finishStep(Step step) {
+        while (!tryFinishStep(step)) {
+            // Only the graph has other work to do between the parts.
+        }
+    }
+
+    @Override
+    public boolean tryFinishStep(Step step) {
+        table.finishStep();
+        long yieldBytes = measureWork() + BYTES_PER_YIELD;
         long limitIndex = grid.getIndex(step.end().timeNanos());
-        if (limitIndex > emittedIndex) {
-            if (restored) {
-                restored = false;
-                assembler.discardDerivedState();
+        while (nextRange != null || !bufferedResults.isEmpty() || tryBeginWindow(limitIndex)) {
+            if (nextRange == null) {
+                emitNextBufferedBatch();
+            } else {
+                emitNextRange();
             }
-            assembler.emitWindows(emittedIndex, limitIndex, this::emitGroups);
-            emittedIndex = limitIndex;
+            if (measureWork() >= yieldBytes) {
+                return false;
+            }
         }
-        if (table.compactKeys()) {
-            assembler.discardDerivedState();
+        emittedIndex = Math.max(emittedIndex, limitIndex);
+        if (step.cut()) {
+            flushPanesBefore(Long.MAX_VALUE);
+        }
+        SegmentLogs logs = getStored().getLogs();
+        if (logs.getRetainedBytes() > MAX_KEPT_MERGE_BYTES) {
+            logs.releaseMemory();
+        }
+        return measureWork() < yieldBytes;
+    }
+
+    @Override
+    public void writeHeader(ByteWriter target) {
+        flushPanesBefore(Long.MAX_VALUE);
+        target.writeByte(plan.ordered() ? 1 : 0);
+        target.writeVarint(emittedIndex);
+        getStored().writeDirectory(target);
+    }
+
+    /** The source is at a cut, so each of its panes becomes one group per key, without positions. */
+    @Override
+    public void copyKeys(OperatorState source, KeyMapping keys) {
+        var header = new ByteReader(source.getHeader());
+        StoredPanes sourcePanes = createStoredPanes(source, header.readByte() != 0);
+        emittedIndex = Math.max(emittedIndex, header.readVarint());
+        sourcePanes.readDirectory(header);
+        SegmentLogs sourceLogs = sourcePanes.getLogs();
+        for (KeyRange range : sourcePanes.getRanges()) {
+            for (List<Segment> segments : range.groupByPane(Long.MIN_VALUE, Long.MAX_VALUE)) {
+                Pane pane = sourceLogs.loadPane(range, segments, Scope.ALL);
+                for (GroupBatch batch : pane.listBatches()) {
+                    copyGroups(
+                            sourceLogs.getAggregates(),
+                            batch.mapKeys(keys::getTargetId),
+                            segments.getFirst().startIndex());
+                }
+                sourceLogs.releasePane(pane);
+                limitBuffer();
+            }
         }
     }
 
     @Override
-    public void writeSnapshot(ByteWriter target) {
-        snapshots.writeSnapshot(target, emittedIndex);
+    public void markLiveKeys(BitSet keyIds) {
+        table.getPanes().forEach(pane -> pane.markKeys(keyIds));
+        for (KeyRange range : getStored().getRanges()) {
+            range.panes.forEach(segment -> getStored().getLogs().markKeys(segment, keyIds));
+        }
     }
 
     @Override
-    public void writeDelta(ByteWriter target) {
-        snapshots.writeDelta(target, emittedIndex);
+    public void importSnapshot(List<ByteSlice> snapshotAndDeltas, KeyFilter filter) {
+        emittedIndex = Math.max(emittedIndex, new LegacySnapshots(table).importParts(snapshotAndDeltas, filter));
+        bufferHasClosedPanes = true;
+        limitBuffer();
     }
 
     @Override
-    public void restoreState(List<ByteSlice> snapshotAndDeltas, KeyFilter filter) {
-        emittedIndex = Math.max(emittedIndex, snapshots.restoreParts(snapshotAndDeltas, filter));
-        restored = true;
+    public long getRetainedBytes() {
+        return table.getRetainedBytes() + (stored == null ? 0 : stored.getRetainedBytes());
     }
 
     @Override
-    public KeyList listKeys() {
-        return new GroupsByKey(table, snapshots, emittedIndex);
+    public long getLargestKeyBytes() {
+        return Math.max(
+                table.getAggregates().estimateLargestSetBytes(),
+                getStored().getLogs().getAggregates().estimateLargestSetBytes());
     }
 
-    private void emitGroups(GroupBatch batch, long startIndex, long endIndex) {
-        windowStartIndex = startIndex;
-        windowEndIndex = endIndex;
-        output.emitBatch(batch, grid.getStartNanos(endIndex) - 1);
+    @Override
+    public long getCacheBytes() {
+        return table.getRetainedBytes() + getStored().getLogs().getRetainedBytes();
+    }
+
+    @Override
+    public void clearCaches() {
+        if (bufferedResults.isEmpty()) {
+            releaseBuffer();
+        }
+        getAssembler().clearCaches();
+    }
+
+    private StoredPanes createStoredPanes(OperatorState state, boolean ordered) {
+        return new StoredPanes(new SegmentLogs(state, new AggregateTable(plan.calls(), ordered)));
+    }
+
+    private long measureWork() {
+        return getStored().getLogs().getProcessedBytes() + resultCount * BYTES_PER_RESULT;
+    }
+
+    /** Returns false if no further window with a row ends by {@code limitIndex}. One that is whole in the buffer is never stored. */
+    private boolean tryBeginWindow(long limitIndex) {
+        if (emittedIndex >= limitIndex) {
+            return false;
+        }
+        long storedIndex = getStored().findOldestPaneIndex();
+        long oldestIndex = Math.min(
+                storedIndex,
+                table.isEmpty() ? storedIndex : table.getOldestPane().getIndex());
+        if (oldestIndex >= limitIndex) {
+            return false;
+        }
+        windowEndIndex = getAssembler().findEndAfter(Math.max(emittedIndex, oldestIndex));
+        if (windowEndIndex > limitIndex) {
+            return false;
+        }
+        emittedIndex = windowEndIndex;
+        if (oldestIndex < storedIndex && getAssembler().hasSinglePanes()) {
+            bufferedResults.addAll(table.getOldestPane().listBatches());
+        } else {
+            flushPanesBefore(windowEndIndex);
+            nextRange = getStored().findRangeFrom(0);
+        }
+        return true;
+    }
+
+    private void emitNextBufferedBatch() {
+        emittedAggregates = table.getAggregates();
+        emitGroups(bufferedResults.removeFirst());
+        if (bufferedResults.isEmpty()) {
+            table.removePane(table.getOldestPane());
+        }
+    }
+
+    /** The range is looked up again, because a flush during a yield may have split it. */
+    private void emitNextRange() {
+        KeyRange range =
+                Objects.requireNonNull(getStored().findRangeFrom(Objects.requireNonNull(nextRange).firstKeyId));
+        nextRange = getStored().findRangeFrom(range.firstKeyId + 1);
+        if (nextRange == null) {
+            getAssembler().finishWindow();
+        } else {
+            getAssembler().prefetchRange(nextRange, windowEndIndex);
+        }
+        emittedAggregates = getStored().getLogs().getAggregates();
+        getAssembler().emitRange(range, windowEndIndex, this::emitGroups);
+    }
+
+    private void emitGroups(GroupBatch batch) {
+        resultCount += batch.size();
+        output.emitBatch(batch, grid.getStartNanos(windowEndIndex) - 1);
+    }
+
+    private void copyGroups(AggregateTable source, GroupBatch batch, long paneIndex) {
+        if (batch.size() == 0) {
+            return;
+        }
+        GroupCodec codec = source.getCodec(Scope.ALL);
+        var encoded = new ByteWriter();
+        codec.writeGroups(encoded, batch.getGroups(), batch.size(), /* atCut= */ true);
+        int[] groups = table.getOrCreatePane(paneIndex)
+                .getOrCreateGroups(batch.getKeyIds(), table.getKeys().size());
+        table.getAggregates()
+                .getCodec(Scope.ALL)
+                .getDecoder(codec.getLayout())
+                .readGroups(
+                        new ByteReader(encoded.toSlice()),
+                        groups.length,
+                        GroupedRows.ofAllRows(groups, groups.length),
+                        table.getPaneStart(paneIndex));
+        bufferHasClosedPanes = true;
+    }
+
+    private void limitBuffer() {
+        if (table.getRetainedBytes() > 2 * MAX_BUFFER_BYTES) {
+            releaseBuffer();
+        } else if (table.countGroups() >= maxBufferedGroupCount) {
+            flushPanesBefore(Long.MAX_VALUE);
+        }
+    }
+
+    private void releaseBuffer() {
+        flushPanesBefore(Long.MAX_VALUE);
+        table.releaseMemory();
+    }
+
+    private void flushPanesBefore(long endIndex) {
+        if (bufferHasClosedPanes) {
+            bufferHasClosedPanes = false;
+            getStored().getRanges().forEach(getStored()::discardDerivedState);
+        }
+        while (!table.isEmpty() && table.getOldestPane().getIndex() < endIndex) {
+            Pane pane = table.getOldestPane();
+            getStored().addPane(pane, table.getAggregates().getCodec(Scope.ALL));
+            table.removePane(pane);
+        }
     }
 
     private void fillBoundary(Vector target, int rowCount, long paneIndex) {
@@ -114,5 +339,13 @@ public final class WindowMergeOperator extends PaneOperator implements StatefulO
         if (!grid.isStartInRange(paneIndex)) {
             Arrays.fill(target.useMarks(), 0, rowCount, Vector.toMark(EvaluationError.OVERFLOW));
         }
+    }
+
+    private StoredPanes getStored() {
+        return Objects.requireNonNull(stored, "the state is not open");
+    }
+
+    private WindowAssembler getAssembler() {
+        return Objects.requireNonNull(assembler, "the state is not open");
     }
 }

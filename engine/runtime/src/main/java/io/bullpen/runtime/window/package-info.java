@@ -3,10 +3,10 @@
  * a <em>group</em> is the aggregate state of one key in one pane.
  *
  * <pre>
- * rows --> PaneAggregateOperator --partial aggregates--> WindowMergeOperator --> window results
- *                                  as ordinary columns,    CumulativeAssembler: TUMBLE, CUMULATE
- *                                  through any filters,    HopAssembler: HOP
- *                                  joins and exchanges     WindowSnapshots
+ * rows --> PaneAggregateOperator --partial aggregates--> WindowMergeOperator ------------------------> window results
+ *                                  as ordinary columns,    write buffer --> StoredPanes --> WindowAssembler
+ *                                  through any filters,    on the heap      immutable        BlockAggregates: long HOP
+ *                                  joins and exchanges                      segments         WindowSets: value sets
  * </pre>
  *
  * Both operators keep their groups in a {@link io.bullpen.runtime.window.PaneTable}. A {@code RowGrouper} finds the

@@ -7,6 +7,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.SortKey;
@@ -16,6 +17,7 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.SessionGroups;
 import io.bullpen.plan.physical.SessionStarts;
 import io.bullpen.plan.physical.TopRows;
+import io.bullpen.runtime.OpenedState;
 import io.bullpen.runtime.OperatorHarness;
 import io.bullpen.runtime.Step;
 import java.util.ArrayList;
@@ -76,6 +78,9 @@ class ExpiringStateTest {
                 new Random(1),
                 (input, downstream) -> WholeKeyOperator.create(plan, input, downstream),
                 List.of(PhysicalOperator.TIME));
+        OpenedState state = OpenedState.openNew(
+                harness.getOperator(),
+                plan.keys().stream().map(Expression::type).toList());
         long resultCount = 0;
         long peakBytes = 0;
         for (long time = 0; time < 500; time++) {
@@ -95,7 +100,10 @@ class ExpiringStateTest {
             harness.getOperator().beginStep(step);
             harness.feedRows(rows);
             resultCount += harness.finishStep(step).size();
-            peakBytes = Math.max(peakBytes, harness.getOperator().getRetainedBytes());
+            peakBytes = Math.max(peakBytes, state.countBytes());
+            if (time % 10 == 0) {
+                state.sweepKeys();
+            }
         }
 
         assertThat(resultCount).isPositive();

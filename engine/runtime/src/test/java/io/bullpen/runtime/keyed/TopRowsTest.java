@@ -2,8 +2,6 @@ package io.bullpen.runtime.keyed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bullpen.data.ByteSlice;
-import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.ColumnReference;
@@ -12,8 +10,9 @@ import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.TopRows;
+import io.bullpen.runtime.KeyedOperator;
+import io.bullpen.runtime.OpenedState;
 import io.bullpen.runtime.OperatorHarness;
-import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,7 +52,7 @@ class TopRowsTest {
         return IntStream.range(0, Integer.getInteger("seedCount", 54));
     }
 
-    /** Values rise, fall or tie. Steps span parts of panes or several, and some restore the state from a snapshot and deltas. */
+    /** Values rise, fall or tie. Steps span parts of panes or several, and some restore the state. */
     @ParameterizedTest
     @MethodSource("listSeeds")
     void equalsARankingOfEachWindow(int seed) {
@@ -72,7 +71,7 @@ class TopRowsTest {
         var harness = createHarness(plan, random);
         List<Row> rows = new ArrayList<>();
         List<List<Object>> actual = new ArrayList<>();
-        List<ByteSlice> parts = new ArrayList<>();
+        OpenedState state = OpenedState.openNew(harness.getOperator(), List.of(KEY.type()));
         for (long start = 0, end = 0; start < 2000; start = end) {
             end = start + random.nextLong(1, random.nextInt(10) == 0 ? 2 * size : PANE);
             var step = new Step(Position.atTime(start), Position.atTime(end), true);
@@ -91,16 +90,18 @@ class TopRowsTest {
             harness.getOperator().beginStep(step);
             harness.feedRows(stepRows.stream().map(Row::toMap).toList());
             actual.addAll(harness.finishStep(step));
-            if (random.nextInt(4) == 0) {
-                parts.add(writePart(harness.getOperator(), parts.isEmpty()));
-                if (random.nextInt(8) == 0) {
-                    harness = createHarness(plan, random);
-                    harness.getOperator()
-                            .restoreState(
-                                    parts,
-                                    (_, count) -> IntStream.range(0, count).toArray());
-                    parts = new ArrayList<>();
+            switch (random.nextInt(32)) {
+                case 0 -> {
+                    // Another order of the columns is another format of the records.
+                    harness = createHarness(
+                            random.nextBoolean()
+                                    ? plan
+                                    : plan.withColumns(plan.columns().reversed()),
+                            random);
+                    state = state.restoreIn(harness.getOperator());
                 }
+                case 1 -> state.sweepKeys();
+                default -> {}
             }
         }
 
@@ -116,6 +117,7 @@ class TopRowsTest {
         Random random = new Random(1);
         var harness = createHarness(
                 createPlan(new Window(Window.Kind.HOP, 1000 * PANE, PANE, 0), RankFunction.ROW_NUMBER, 3), random);
+        OpenedState state = OpenedState.openNew(harness.getOperator(), List.of(KEY.type()));
         for (long time = 0; time < 1000 * PANE; time += PANE) {
             var step = new Step(Position.atTime(time), Position.atTime(time + PANE), false);
             List<Map<String, Object>> rows = new ArrayList<>();
@@ -128,7 +130,7 @@ class TopRowsTest {
         }
 
         // All 60,000 rows would take over 3 MB.
-        assertThat(harness.getOperator().getRetainedBytes()).isLessThan(300_000);
+        assertThat(state.countBytes()).isLessThan(300_000);
     }
 
     private static TopRows createPlan(Window window, RankFunction function, int limit) {
@@ -145,21 +147,11 @@ class TopRowsTest {
                 null);
     }
 
-    private static OperatorHarness<StatefulOperator> createHarness(TopRows plan, Random random) {
+    private static OperatorHarness<KeyedOperator> createHarness(TopRows plan, Random random) {
         return new OperatorHarness<>(
                 random,
                 (input, downstream) -> WholeKeyOperator.create(plan, input, downstream),
                 List.of(END, KEY, VALUE, NUMBER, plan.function().deriveColumn(NUMBER)));
-    }
-
-    private static ByteSlice writePart(StatefulOperator operator, boolean snapshot) {
-        var bytes = new ByteWriter();
-        if (snapshot) {
-            operator.writeSnapshot(bytes);
-        } else {
-            operator.writeDelta(bytes);
-        }
-        return bytes.toSlice();
     }
 
     private static List<List<Object>> rankWindows(TopRows plan, List<Row> rows) {

@@ -2,15 +2,14 @@ package io.bullpen.runtime.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bullpen.data.ByteSlice;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.KeyFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,7 +27,6 @@ class LongHopTest extends WindowFixture {
         var harness = createHarness(plan);
         List<Map<String, Object>> rows = new ArrayList<>();
         List<List<Object>> results = new ArrayList<>();
-        List<ByteSlice> parts = new ArrayList<>();
         for (long time = -300 * PANE; rows.size() < 1500; ) {
             int firstRow = rows.size();
             for (int count = random.nextInt(8); count > 0; count--) {
@@ -39,13 +37,19 @@ class LongHopTest extends WindowFixture {
             harness.feedRows(rows.subList(firstRow, rows.size()));
             time += random.nextLong(1, random.nextInt(40) == 0 ? 2L * paneCount * PANE : 2 * PANE);
             results.addAll(finishAt(harness, time));
-            parts.add(writePart(harness, !parts.isEmpty()));
-            if (random.nextInt(60) == 0) {
-                harness = createHarness(plan);
-                harness.getOperator()
-                        .restoreState(
-                                parts, (_, count) -> IntStream.range(0, count).toArray());
-                parts = new ArrayList<>();
+            WindowPipeline writer = harness.getOperator();
+            switch (random.nextInt(60)) {
+                case 0 -> {
+                    harness = createHarness(plan);
+                    harness.getOperator().restoreFrom(writer);
+                }
+                case 1 -> {
+                    harness = createHarness(plan);
+                    harness.getOperator().getState().copyKeys(writer.getState(), KeyFilter.ALL);
+                }
+                case 2 -> writer.getState().operator().clearCaches();
+                case 3 -> writer.getState().sweepKeys();
+                default -> {}
             }
         }
         results.addAll(finishAt(harness, CENTURY_NANOS));
@@ -67,9 +71,10 @@ class LongHopTest extends WindowFixture {
             }
             harness.feedRows(rows);
             assertThat(finishAt(harness, (pane + 1) * PANE)).hasSize(rows.size());
-            bytesBeforeExpiry = pane < paneCount - 1 ? harness.getOperator().getRetainedBytes() : bytesBeforeExpiry;
+            bytesBeforeExpiry =
+                    pane < paneCount - 1 ? harness.getOperator().getState().countBytes() : bytesBeforeExpiry;
         }
 
-        assertThat(harness.getOperator().getRetainedBytes()).isLessThan(bytesBeforeExpiry * 13 / 10);
+        assertThat(harness.getOperator().getState().countBytes()).isLessThan(bytesBeforeExpiry * 13 / 10);
     }
 }

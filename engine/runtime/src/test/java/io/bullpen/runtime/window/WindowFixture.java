@@ -2,8 +2,6 @@ package io.bullpen.runtime.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bullpen.data.ByteSlice;
-import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
@@ -99,16 +97,6 @@ abstract class WindowFixture {
 
     static List<List<Object>> finishAt(OperatorHarness<?> harness, long timeNanos) {
         return harness.finishStep(new Step(Position.BEGINNING, Position.atTime(timeNanos), true));
-    }
-
-    static ByteSlice writePart(OperatorHarness<WindowPipeline> harness, boolean delta) {
-        ByteWriter bytes = new ByteWriter();
-        if (delta) {
-            harness.getOperator().writeDelta(bytes);
-        } else {
-            harness.getOperator().writeSnapshot(bytes);
-        }
-        return bytes.toSlice();
     }
 
     static Position getPosition(Map<String, Object> row) {

@@ -1,7 +1,5 @@
 package io.bullpen.runtime.window;
 
-import io.bullpen.data.ByteSlice;
-import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.ColumnReference;
@@ -10,8 +8,8 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.OpenedState;
 import io.bullpen.runtime.Operator;
-import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.expression.RowFilter;
@@ -24,7 +22,7 @@ import java.util.stream.IntStream;
  * Chains fine panes with an additional key, a combining aggregate that removes that key, and the window merge.
  * An ordered merge follows a single aggregate. A filter first removes the rows of {@link #EXCLUDED_SHARD}.
  */
-final class WindowPipeline implements StatefulOperator {
+final class WindowPipeline implements Operator {
     static final ColumnReference SHARD = new ColumnReference("shard", SqlType.INT);
     static final long EXCLUDED_SHARD = -1;
     static final Step UNBOUNDED_STEP = new Step(Position.BEGINNING, Position.atTime(Long.MAX_VALUE), false);
@@ -33,6 +31,7 @@ final class WindowPipeline implements StatefulOperator {
     private final WindowMergeOperator merge;
     private final ExpressionScope source;
     private ExpressionScope lastScope;
+    private OpenedState state;
     private boolean stepBegun;
 
     WindowPipeline(PhysicalOperator.WindowMerge plan, long paneNanos, InputBinder binder, BatchConsumer downstream) {
@@ -54,9 +53,20 @@ final class WindowPipeline implements StatefulOperator {
             addPanes(first, new SharedKeyTable(shardedKeys));
             addPanes(second, keys);
         }
-        merge = new WindowMergeOperator(plan, keys, lastScope, downstream);
+        merge = new WindowMergeOperator(plan, lastScope, downstream);
         lastScope.addConsumer(merge);
         stages.add(merge);
+        state = OpenedState.openNew(
+                merge, plan.keys().stream().map(key -> key.expression().type()).toList());
+    }
+
+    OpenedState getState() {
+        return state;
+    }
+
+    /** Replaces the state of the merge, which has had no step, by a copy of that of {@code writer}. */
+    void restoreFrom(WindowPipeline writer) {
+        state = writer.state.restoreIn(merge);
     }
 
     @Override
@@ -86,31 +96,6 @@ final class WindowPipeline implements StatefulOperator {
         }
         stages.forEach(stage -> stage.finishStep(step));
         stepBegun = false;
-    }
-
-    @Override
-    public void writeSnapshot(ByteWriter target) {
-        merge.writeSnapshot(target);
-    }
-
-    @Override
-    public KeyList listKeys() {
-        return merge.listKeys();
-    }
-
-    @Override
-    public void writeDelta(ByteWriter target) {
-        merge.writeDelta(target);
-    }
-
-    @Override
-    public void restoreState(List<ByteSlice> snapshotAndDeltas, KeyFilter filter) {
-        merge.restoreState(snapshotAndDeltas, filter);
-    }
-
-    @Override
-    public long getRetainedBytes() {
-        return merge.getRetainedBytes();
     }
 
     private void addPanes(PhysicalOperator.PaneAggregate plan, SharedKeyTable keys) {

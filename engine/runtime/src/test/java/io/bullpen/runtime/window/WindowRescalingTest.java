@@ -2,13 +2,13 @@ package io.bullpen.runtime.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bullpen.data.ByteSlice;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.Position;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.OpenedState;
 import io.bullpen.runtime.OperatorHarness;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.state.RandomValues;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Every kind of window equals the oracle under random steps, snapshots and task counts. */
+/** Every kind of window equals the oracle under random steps, flushes, restores and task counts. */
 class WindowRescalingTest extends WindowFixture {
     static Stream<Window> listWindows() {
         return Stream.of(
@@ -41,7 +41,7 @@ class WindowRescalingTest extends WindowFixture {
 
     @ParameterizedTest
     @MethodSource("listWindows")
-    void equalsOracleAcrossStepsSnapshotsAndRescaling(Window window) {
+    void equalsOracleAcrossStepsRestoresAndRescaling(Window window) {
         for (List<ColumnReference> keys :
                 List.of(List.<ColumnReference>of(), List.of(SYMBOL), List.of(FLAG, QUANTITY))) {
             PhysicalOperator.WindowMerge plan = createPlan(window, keys, listAllCalls());
@@ -52,7 +52,7 @@ class WindowRescalingTest extends WindowFixture {
         }
     }
 
-    /** Ends steps at random rows. After a cut it writes a snapshot or delta, and sometimes moves to new tasks. */
+    /** Ends steps at random rows. After a cut it sometimes moves to new tasks. */
     private List<List<Object>> runWithRescaling(PhysicalOperator.WindowMerge plan, List<Map<String, Object>> rows) {
         List<Task> tasks = restoreTasks(plan, List.of());
         List<List<Object>> results = new ArrayList<>();
@@ -93,11 +93,10 @@ class WindowRescalingTest extends WindowFixture {
                 .isSorted()
                 .allMatch(end ->
                         end > step.start().timeNanos() && end <= step.end().timeNanos());
-        if (step.cut()) {
-            if (random.nextInt(5) == 0) {
-                task.parts().clear();
-            }
-            task.parts().add(writePart(task.harness(), !task.parts().isEmpty()));
+        switch (random.nextInt(10)) {
+            case 0 -> task.getState().operator().clearCaches();
+            case 1 -> task.getState().sweepKeys();
+            default -> {}
         }
         return results;
     }
@@ -118,15 +117,25 @@ class WindowRescalingTest extends WindowFixture {
     private List<Task> restoreTasks(PhysicalOperator.WindowMerge plan, List<Task> writers) {
         int taskCount = random.nextInt(1, 4);
         List<Task> tasks = IntStream.range(0, taskCount)
-                .mapToObj(index -> new Task(index, taskCount, createHarness(plan), new ArrayList<>()))
+                .mapToObj(index -> new Task(index, taskCount, createHarness(plan)))
                 .toList();
         for (Task task : tasks) {
-            writers.forEach(writer -> task.harness().getOperator().restoreState(writer.parts(), task::selectKeys));
+            if (writers.size() == taskCount) {
+                task.harness()
+                        .getOperator()
+                        .restoreFrom(writers.get(task.index()).harness().getOperator());
+            } else {
+                writers.forEach(writer -> task.getState().copyKeys(writer.getState(), task::selectKeys));
+            }
         }
         return tasks;
     }
 
-    private record Task(int index, int taskCount, OperatorHarness<WindowPipeline> harness, List<ByteSlice> parts) {
+    private record Task(int index, int taskCount, OperatorHarness<WindowPipeline> harness) {
+        OpenedState getState() {
+            return harness.getOperator().getState();
+        }
+
         boolean ownsKey(Stream<Object> key) {
             return Math.floorMod(key.toList().hashCode(), taskCount) == index;
         }

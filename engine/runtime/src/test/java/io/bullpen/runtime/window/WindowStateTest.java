@@ -9,6 +9,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.runtime.state.OperatorState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The contents of snapshots, and the size of the state. */
+/** The contents of checkpoints, and the size of the state. */
 class WindowStateTest extends WindowFixture {
     @Test
     void restoresSharedCallsAndStartsNewOnesEmpty() {
@@ -30,33 +31,34 @@ class WindowStateTest extends WindowFixture {
         finishAt(writer, 1);
         var reader =
                 createHarness(createPlan(TUMBLE, List.of(), List.of(sum, createCall(AggregateFunction.MAX, QUANTITY))));
-        reader.getOperator()
-                .restoreState(
-                        List.of(writePart(writer, false)),
-                        (_, keyCount) -> IntStream.range(0, keyCount).toArray());
+        reader.getOperator().restoreFrom(writer.getOperator());
         reader.feedRows(List.of(createRow(1, QUANTITY, 2L)));
         assertThat(finishAt(reader, 3 * PANE)).containsExactly(List.of(0L, 30L, 29L, 9L, 2L));
     }
 
     @Test
-    void writesOnlyChangedGroupsToADelta() {
+    void appendsOnlyChangedGroupsAtACut() {
         var harness = createHarness(
                 createPlan(TUMBLE, List.of(QUANTITY), List.of(createCall(AggregateFunction.SUM, QUANTITY))));
         harness.feedRows(LongStream.range(0, 2 * Vector.BATCH_CAPACITY)
                 .mapToObj(key -> createRow(0, QUANTITY, key))
                 .toList());
         finishAt(harness, 1);
-        assertThat(writePart(harness, false).length()).isGreaterThan(5_000);
+        OperatorState state = harness.getOperator().getState().state();
+        long firstBytes = state.getLiveBytes();
+        assertThat(firstBytes).isGreaterThan(5_000);
         harness.feedRows(List.of(createRow(1, QUANTITY, 5L)));
         finishAt(harness, 2);
-        assertThat(writePart(harness, true).length()).isLessThan(50);
+        assertThat(state.getLiveBytes() - firstBytes).isBetween(1L, 50L);
     }
 
     @Test
     void refusesAnUnknownSnapshotVersion() {
         var harness = createHarness(createPlan(TUMBLE, List.of(), List.of()));
-        assertThatThrownBy(() ->
-                        harness.getOperator().restoreState(List.of(ByteSlice.of(new byte[] {9})), (_, _) -> new int[0]))
+        assertThatThrownBy(() -> harness.getOperator()
+                        .getState()
+                        .operator()
+                        .importSnapshot(List.of(ByteSlice.of(new byte[] {9})), (_, _) -> new int[0]))
                 .isInstanceOf(QueryException.class)
                 .hasMessageContaining("version 9");
     }
@@ -81,7 +83,8 @@ class WindowStateTest extends WindowFixture {
             assertThat(finishAt(harness, time + PANE))
                     .hasSize(keysPerPane * Math.min(pane + 1, paneCount))
                     .allMatch(row -> row.get(4).equals(1L) && row.get(5).equals(row.get(3)));
-            peakBytes = Math.max(peakBytes, harness.getOperator().getRetainedBytes());
+            peakBytes = Math.max(peakBytes, harness.getOperator().getState().countBytes());
+            harness.getOperator().getState().state().getStoredKeys().maintainTable();
         }
         assertThat(peakBytes).isLessThan(16 << 20);
     }
@@ -110,6 +113,9 @@ class WindowStateTest extends WindowFixture {
             assertThat(actualSums.equals(expectedSums))
                     .as("sums after pane %d", pane)
                     .isTrue();
+            if (pane % 20 == 0) {
+                harness.getOperator().getState().sweepKeys();
+            }
         }
     }
 }

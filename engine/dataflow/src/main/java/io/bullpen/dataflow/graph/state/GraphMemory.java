@@ -6,15 +6,14 @@ import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.BufferPool;
+import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.state.StoredKeys;
-import io.bullpen.runtime.window.SharedKeyTable;
 import io.bullpen.state.MemoryAccount;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the operators of a graph within their task's reservation. Before any operator takes a batch, the reservation
@@ -23,12 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class GraphMemory {
     /** An array that grows, or a buffer that takes a snapshot, needs twice the operator's memory beside the operator. */
     private static final int PEAK_FACTOR = 2;
-
-    /** Partial aggregates pass the exchanges all at once, so they may use only this fraction of a thread's share. */
-    private static final int PANE_DIVISOR = 4;
-
-    /** Replaces that fraction once state has been evicted, which costs more than emitting partial aggregates early. */
-    private static final int PAGING_PANE_DIVISOR = 16;
 
     /** This fraction of a thread's share stays resident even if the account is overdrawn, so that evictions stay rare. */
     private static final int WORKING_SET_DIVISOR = 8;
@@ -41,14 +34,12 @@ public final class GraphMemory {
 
     private static final long MIN_WORKER_LIMIT_BYTES = 4 * MIN_HARD_LIMIT_BYTES;
 
-    /** Key tables are measured in this unit, so that an empty one costs nothing. */
-    private static final long TABLE_UNIT_BYTES = 1 << 10;
+    /** An empty operator has nearly this size. */
+    private static final long MIN_CACHE_BYTES = 1 << 14;
 
     private final PageStore pages;
-    private final Runnable exchangeFlusher;
     private final MemoryAccount.Reservation reservation;
     private final List<Charge> charges = new ArrayList<>();
-    private final Map<SharedKeyTable, TableCharge> tableCharges = new HashMap<>();
     private final Map<DomainId, KeyDomain> domains = new HashMap<>();
 
     /** The domain of each table that nodes have brought into this graph, and the copies for other domains. */
@@ -59,18 +50,13 @@ public final class GraphMemory {
     private long largestBytes;
     private long reservedBytes;
     private long evictableBytes;
-    private long paneBytes;
-    private int paneCount;
-    private boolean migrated;
-    private boolean evicted;
     private long largestLoadBytes;
+    private int keyedNodeCount;
 
     /** {@code pool} stands for a fragment, whose operators run on one thread at a time. */
     private record DomainId(BufferPool pool, int stageIndex, List<Expression> keys) {}
 
-    /** {@code exchangeFlusher} encodes the rows that the exchanges of the graph have buffered. */
-    public GraphMemory(PageStore pages, Runnable exchangeFlusher) {
-        this.exchangeFlusher = exchangeFlusher;
+    public GraphMemory(PageStore pages) {
         this.pages = pages;
         reservation = pages.getReservation();
     }
@@ -123,6 +109,27 @@ public final class GraphMemory {
                         (_, copy) -> copy == null || copy.countMarkers() == 0 ? keys.copyKeys() : copy.retain());
     }
 
+    /** Throws a {@link QueryException} if one key of {@code operator} has become too large to be stored. */
+    void checkLargestKey(Operator operator) {
+        long maxBytes = getWorkerLimitBytes() / KEY_DIVISOR;
+        if (operator.getLargestKeyBytes() > maxBytes) {
+            throw new QueryException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the distinct values of one key have more than %d bytes; add heap, or group by more columns"
+                            .formatted(maxBytes));
+        }
+    }
+
+    void addKeyedNode() {
+        keyedNodeCount++;
+    }
+
+    /** Returns true if the heap is short, and a keyed node with caches of {@code byteCount} has more than its part of the working set. */
+    boolean exceedsCacheShare(long byteCount) {
+        return byteCount > Math.max(MIN_CACHE_BYTES, getWorkingSetBytes() / Math.max(1, keyedNodeCount))
+                && reservation.isOverdrawn();
+    }
+
     void addHeapBytes(long byteCount) {
         if (byteCount != 0) {
             operatorBytes += byteCount;
@@ -131,8 +138,7 @@ public final class GraphMemory {
     }
 
     Charge addOperator(ManagedOperator<?> operator) {
-        paneCount += operator instanceof PaneNode ? 1 : 0;
-        charges.add(new Charge(operator, tableCharges.computeIfAbsent(operator.getKeyTable(), TableCharge::new)));
+        charges.add(new Charge(operator));
         return charges.getLast();
     }
 
@@ -172,11 +178,6 @@ public final class GraphMemory {
         return byteCount;
     }
 
-    /** Notes that no operator of the previous graph uses the key tables any longer. */
-    public void finishMigration() {
-        migrated = true;
-    }
-
     /** Releases the reservation, because another graph takes over. */
     public void releaseAll() {
         reservation.addBytes(-reservedBytes);
@@ -194,7 +195,7 @@ public final class GraphMemory {
                 charge.updateFreeableBytes();
                 if (charge.operator instanceof SnapshotNode node && node.canEvict()) {
                     movableBytes += charge.freeableBytes;
-                    double benefit = charge.freeableBytes * node.getColdSeconds();
+                    double benefit = charge.freeableBytes;
                     victim = benefit > maxBenefit ? node : victim;
                     maxBenefit = Math.max(maxBenefit, benefit);
                 }
@@ -203,7 +204,6 @@ public final class GraphMemory {
             if (victim == null || movableBytes <= getWorkingSetBytes()) {
                 return;
             }
-            evicted = true;
             victim.evictKeys();
         }
     }
@@ -215,78 +215,29 @@ public final class GraphMemory {
         reservedBytes = requiredBytes;
     }
 
-    /** The memory of a key table. No key can be removed, so the users that free their memory move on to a successor. */
-    private final class TableCharge {
-        private final SharedKeyTable table;
-        private @Nullable TableCharge successor;
-        private boolean queued;
-        private int userCount;
-        private long byteCount;
-
-        TableCharge(SharedKeyTable table) {
-            this.table = table;
-        }
-
-        /** The consumers of an operator keep its last batch, and with it all strings of its table, unless those are discarded. */
-        void clearTable() {
-            if (!queued && migrated) {
-                exchangeFlusher.run();
-                table.discardStrings();
-            }
-            table.clear();
-        }
-
-        void measureTable() {
-            long measuredBytes = table.getRetainedBytes() & -TABLE_UNIT_BYTES;
-            operatorBytes += measuredBytes - byteCount;
-            byteCount = measuredBytes;
-        }
-    }
-
     /** The memory of one operator. */
     final class Charge {
         private final ManagedOperator<?> operator;
-        private TableCharge keys;
         private long ownedBytes;
         private long extraPeakBytes;
-        private boolean queued;
 
         /** What the instance kept when its memory was last freed. */
         private long floorBytes;
 
         private long freeableBytes;
 
-        private Charge(ManagedOperator<?> operator, TableCharge keys) {
+        private Charge(ManagedOperator<?> operator) {
             this.operator = operator;
-            this.keys = keys;
-            keys.userCount++;
         }
 
-        /** Returns the memory of the instance, with its part of the key table. */
+        /** Returns the memory of the instance. */
         long getBytes() {
-            return ownedBytes + keys.byteCount / keys.userCount;
+            return ownedBytes;
         }
 
         /** Returns what the instance may copy when it grows or writes a snapshot. */
         long getCopiedBytes() {
-            return ownedBytes + keys.byteCount + extraPeakBytes;
-        }
-
-        /** Throws a {@link QueryException} if one key has become too large to be evicted or stored. */
-        void checkLargestKey() {
-            long maxBytes = getWorkerLimitBytes() / KEY_DIVISOR;
-            if (operator.getInstance().getLargestKeyBytes() > maxBytes) {
-                throw new QueryException(
-                        SqlState.PROGRAM_LIMIT_EXCEEDED,
-                        "the distinct values of one key have more than %d bytes; add heap, or group by more columns"
-                                .formatted(maxBytes));
-            }
-        }
-
-        /** Notes that the operator's rows wait for a later stage, and need the strings of their keys until then. */
-        void markQueued() {
-            queued = true;
-            keys.queued = true;
+            return ownedBytes + extraPeakBytes;
         }
 
         long getFloorBytes() {
@@ -302,27 +253,9 @@ public final class GraphMemory {
             }
         }
 
-        /** Returns true if the panes of the task exceed their share and this one is not below their mean, or if it alone has a quarter of that. */
-        boolean exceedsPaneShare() {
-            long shareBytes = reservation.getThreadShareBytes() / (evicted ? PAGING_PANE_DIVISOR : PANE_DIVISOR);
-            return freeableBytes + extraPeakBytes > shareBytes / 4
-                    || (paneBytes > shareBytes && freeableBytes >= paneBytes / paneCount);
-        }
-
         /** Discards the contents of the operator, and releases their memory. */
         void replaceInstance() {
-            if (keys.userCount == 1) {
-                keys.clearTable();
-            } else {
-                keys.userCount--;
-                if (keys.successor == null) {
-                    keys.successor = new TableCharge(operator.createKeyTable());
-                }
-                keys = keys.successor;
-                keys.queued |= queued;
-                keys.userCount++;
-            }
-            operator.replaceInstance(keys.table);
+            operator.replaceInstance();
             markFloor();
         }
 
@@ -340,7 +273,6 @@ public final class GraphMemory {
             operatorBytes += measuredBytes - ownedBytes;
             ownedBytes = measuredBytes;
             extraPeakBytes = operator.getInstance().getExtraPeakBytes();
-            keys.measureTable();
             updateFreeableBytes();
         }
 
@@ -348,11 +280,7 @@ public final class GraphMemory {
             largestBytes = Math.max(largestBytes, getCopiedBytes());
             long change = Math.max(0, getBytes() - floorBytes) - freeableBytes;
             freeableBytes += change;
-            if (operator instanceof PaneNode) {
-                paneBytes += change;
-            } else {
-                evictableBytes += change;
-            }
+            evictableBytes += change;
         }
     }
 }

@@ -70,6 +70,7 @@ public final class KeyedNode implements StatefulNode {
         keyedPlan = KeyedPlan.of(plan);
         domain = memory.getKeyDomain(links.getInput(), keyedPlan.keys());
         isNew = predecessor == null || predecessor.isNew;
+        memory.addKeyedNode();
     }
 
     @Override
@@ -138,6 +139,7 @@ public final class KeyedNode implements StatefulNode {
         OperatorState current = getState();
         try {
             operator.acceptBatch(rowCount);
+            limitHeap();
             current.releaseAddresses();
         } finally {
             current.abandonAddresses();
@@ -145,15 +147,16 @@ public final class KeyedNode implements StatefulNode {
     }
 
     @Override
-    public void finishStep(Step step) {
+    public boolean tryFinishStep(Step step) {
         OperatorState current = getState();
         try {
-            operator.finishStep(step);
+            boolean finished = operator.tryFinishStep(step);
+            limitHeap();
             current.releaseAddresses();
+            return finished;
         } finally {
             current.abandonAddresses();
         }
-        reserveHeap();
     }
 
     @Override
@@ -171,6 +174,7 @@ public final class KeyedNode implements StatefulNode {
             return false;
         }
         memory = newMemory;
+        memory.addKeyedNode();
         domain = newDomain;
         reservedBytes = 0;
         if (state != null) {
@@ -320,6 +324,15 @@ public final class KeyedNode implements StatefulNode {
             operator.markLiveKeys(keyIds);
         } finally {
             current.abandonAddresses();
+        }
+    }
+
+    private void limitHeap() {
+        memory.checkLargestKey(operator);
+        reserveHeap();
+        if (memory.exceedsCacheShare(reservedBytes) && memory.exceedsCacheShare(operator.getCacheBytes())) {
+            operator.clearCaches();
+            reserveHeap();
         }
     }
 

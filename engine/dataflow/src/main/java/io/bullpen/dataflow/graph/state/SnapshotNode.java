@@ -5,7 +5,6 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.exchange.Router;
-import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BoundColumns;
@@ -13,10 +12,7 @@ import io.bullpen.runtime.KeyFilter;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.join.JoinOperator;
-import io.bullpen.runtime.keyed.WholeKeyOperator;
 import io.bullpen.runtime.over.OverOperator;
-import io.bullpen.runtime.window.SharedKeyTable;
-import io.bullpen.runtime.window.WindowMergeOperator;
 import io.bullpen.state.StateLog;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +21,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +32,6 @@ public final class SnapshotNode extends ManagedOperator<StatefulOperator> implem
     /** An operator needs about this many times the bytes of its snapshot while it writes or restores that. */
     private static final int RESTORE_EXPANSION = 6;
 
-    /** A pass lets the other dataflows of its thread run after this many pages, which take a few milliseconds. */
-    private static final int PAGES_PER_YIELD = 128;
-
     private final String id;
     private final PhysicalOperator.Stateful operator;
     private final KeyedPlan plan;
@@ -49,11 +41,6 @@ public final class SnapshotNode extends ManagedOperator<StatefulOperator> implem
     private GraphMemory memory;
     private ColdKeys coldKeys;
     private @Nullable SnapshotNode predecessor;
-
-    /** The evicted keys that have yet to finish the current step. */
-    private @Nullable ColdKeys unfinishedKeys;
-
-    private boolean unfinishedKeysFit;
 
     /** Selects the keys whose state passes between tasks in every step, and which are therefore never evicted. */
     private StatefulOperator.@Nullable KeyFilter slicedKeys;
@@ -74,34 +61,26 @@ public final class SnapshotNode extends ManagedOperator<StatefulOperator> implem
             String id,
             PhysicalOperator.Stateful operator,
             OperatorLinks links,
-            Function<List<NamedExpression>, SharedKeyTable> keyTables,
             GraphMemory memory,
             @Nullable SnapshotNode predecessor) {
-        KeyedPlan keyed = KeyedPlan.of(operator);
-        super(
-                keyTable -> createOperator(operator, keyTable, links),
-                keyed.sharedKeys(),
-                keyed.panes() == null ? new SharedKeyTable(List.of()) : keyTables.apply(keyed.sharedKeys()),
-                memory);
+        super(() -> createOperator(operator, links), memory);
         this.id = id;
         this.operator = operator;
         this.links = links;
         this.memory = memory;
         this.predecessor = predecessor;
         isNew = predecessor == null || predecessor.isNew;
-        plan = keyed;
+        plan = KeyedPlan.of(operator);
         keyColumns = new BoundColumns(plan.keys(), links);
         coldKeys = new ColdKeys(memory.getPages());
     }
 
-    private static StatefulOperator createOperator(
-            PhysicalOperator.Stateful plan, SharedKeyTable keyTable, OperatorLinks links) {
+    private static StatefulOperator createOperator(PhysicalOperator.Stateful plan, OperatorLinks links) {
         return switch (plan) {
-            case PhysicalOperator.WindowMerge merge -> new WindowMergeOperator(merge, keyTable, links, links);
+            case PhysicalOperator.WindowMerge _, PhysicalOperator.WholeKey _ ->
+                throw new IllegalArgumentException(plan + " keeps its state in pages");
 
             case PhysicalOperator.Join join -> new JoinOperator(join, links, links);
-
-            case PhysicalOperator.WholeKey keyed -> WholeKeyOperator.create(keyed, links, links);
 
             case PhysicalOperator.Over over -> new OverOperator(over, links, links);
         };
@@ -124,10 +103,6 @@ public final class SnapshotNode extends ManagedOperator<StatefulOperator> implem
 
     ColdKeys getColdKeys() {
         return coldKeys;
-    }
-
-    double getColdSeconds() {
-        return plan.getColdSeconds();
     }
 
     /** Returns the size of the state, in memory and on disk. */
@@ -159,7 +134,7 @@ public final class SnapshotNode extends ManagedOperator<StatefulOperator> implem
             loadKeys(rowCount);
         }
         getInstance().acceptBatch(rowCount);
-        charge.checkLargestKey();
+        memory.checkLargestKey(getInstance());
         running = false;
         charge.reserveMemory();
     }
@@ -167,14 +142,6 @@ public final class SnapshotNode extends ManagedOperator<StatefulOperator> implem
     @Override
     public boolean tryFinishStep(Step step) {
         running = true;
-        if (unfinishedKeys == null && !coldKeys.isEmpty() && plan.endsWindow(step)) {
-            unfinishedKeysFit = memory.hasRoomFor(coldKeys.getResidentBytes());
-            unfinishedKeys = takeColdKeys();
-        }
-        if (unfinishedKeys != null && !tryFinishColdKeys(unfinishedKeys, step)) {
-            return false;
-        }
-        unfinishedKeys = null;
         for (int number : coldKeys.takePendingPageNumbers(stepEndNanos)) {
             if (!memory.hasRoomFor(coldKeys.getPage(number).getResidentBytes())) {
                 limitLoadedKeys(step);
@@ -268,7 +235,7 @@ public final class SnapshotNode extends ManagedOperator<StatefulOperator> implem
                     : source.getInstance().listLogs().stream()
                             .map(StateLog::retain)
                             .toList();
-            source.replaceInstance(source.createKeyTable());
+            source.replaceInstance();
             if (snapshot != null) {
                 restoreChain(List.of(snapshot), logs, ColdKeys.ALL_KEYS);
             }
@@ -282,7 +249,7 @@ public final class SnapshotNode extends ManagedOperator<StatefulOperator> implem
     @Override
     public void discardState() {
         coldKeys.dropPagesUntil(Long.MAX_VALUE);
-        replaceInstance(createKeyTable());
+        replaceInstance();
     }
 
     @Override
@@ -347,17 +314,6 @@ public final class SnapshotNode extends ManagedOperator<StatefulOperator> implem
             memory.reserveLoad(loadedBytes, Math.max(0, keyBytes.getMax()));
         };
         coldKeys.loadKeys(keyColumns.readVectors(), rowCount, reserver, this::restorePage);
-    }
-
-    /** Finishes {@code step} for as many keys at a time as fit, and leaves the last of them to the caller. */
-    private boolean tryFinishColdKeys(ColdKeys keys, Step step) {
-        keys.drainPages(PAGES_PER_YIELD, (snapshot, filter) -> {
-            if (!unfinishedKeysFit) {
-                limitLoadedKeys(step);
-            }
-            restorePage(snapshot, filter);
-        });
-        return keys.isEmpty();
     }
 
     /** Finishes {@code step} for the resident keys and evicts them, if they exceed the working set. */

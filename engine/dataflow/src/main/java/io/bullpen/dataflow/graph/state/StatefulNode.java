@@ -2,17 +2,15 @@ package io.bullpen.dataflow.graph.state;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
-import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.KeyFilter;
 import io.bullpen.runtime.KeyedOperator;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.StatefulOperator;
-import io.bullpen.runtime.window.SharedKeyTable;
-import java.util.List;
+import io.bullpen.runtime.keyed.WholeKeyOperator;
+import io.bullpen.runtime.window.WindowMergeOperator;
 import java.util.Objects;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A stateful operator with its state. Both survive a plan change that leaves its record equal. */
@@ -22,12 +20,11 @@ public sealed interface StatefulNode extends Operator permits KeyedNode, Snapsho
             String id,
             PhysicalOperator.Stateful operator,
             OperatorLinks links,
-            Function<List<NamedExpression>, SharedKeyTable> keyTables,
             GraphMemory memory,
             @Nullable StatefulNode predecessor) {
         KeyedOperator keyed = createKeyedOperator(operator, links);
         return keyed == null
-                ? new SnapshotNode(id, operator, links, keyTables, memory, (SnapshotNode) predecessor)
+                ? new SnapshotNode(id, operator, links, memory, (SnapshotNode) predecessor)
                 : new KeyedNode(
                         id,
                         operator,
@@ -42,9 +39,9 @@ public sealed interface StatefulNode extends Operator permits KeyedNode, Snapsho
     @SuppressWarnings("UnusedVariable")
     private static @Nullable KeyedOperator createKeyedOperator(PhysicalOperator.Stateful plan, OperatorLinks links) {
         return switch (plan) {
-            case PhysicalOperator.WindowMerge _ -> null;
+            case PhysicalOperator.WindowMerge merge -> new WindowMergeOperator(merge, links, links);
 
-            case PhysicalOperator.WholeKey _ -> null;
+            case PhysicalOperator.WholeKey keyed -> WholeKeyOperator.create(keyed, links, links);
 
             case PhysicalOperator.Join _ -> null;
 

@@ -50,6 +50,9 @@ interface Accumulator {
     /** Removes the state that {@code groups} hold outside the {@link GroupStore}. */
     default void removeObjects(int[] groups, int groupCount) {}
 
+    /** Discards the state of all groups outside the {@link GroupStore}, and frees its memory. */
+    default void releaseMemory() {}
+
     /** Returns the size of the state outside the {@link GroupStore}. */
     default long getRetainedBytes() {
         return 0;

@@ -6,14 +6,18 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.runtime.BatchScope;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.state.RowFormat;
 import io.bullpen.runtime.tile.TileColumn;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The state of a list of aggregate calls for any number of groups. */
 public final class AggregateTable {
@@ -29,6 +33,8 @@ public final class AggregateTable {
     private final List<SharedAccumulator> accumulators;
     private final boolean dependsOnOrder;
     private final Map<Scope, BatchAdder> mergers = new EnumMap<>(Scope.class);
+    private final Map<Scope, GroupCodec> codecs = new EnumMap<>(Scope.class);
+    private @Nullable Input ownPartials;
 
     /** If {@code ordered}, the caller must add each group's values and partials, and merge groups, in event order. */
     public AggregateTable(List<AggregateCall> calls, boolean ordered) {
@@ -116,6 +122,36 @@ public final class AggregateTable {
         accumulators.forEach(shared -> shared.computePartials(groups, rowCount));
     }
 
+    /** Returns a format with a field for each vector of {@link #computePartialColumns}. */
+    public RowFormat createPartialFormat() {
+        List<RowFormat.Field> fields = new ArrayList<>();
+        for (SharedAccumulator shared : accumulators) {
+            for (ColumnReference column : shared.accumulator().getPartialColumns()) {
+                fields.add(RowFormat.Field.of(
+                        shared.callNames().stream()
+                                .map(name -> name + column.name())
+                                .toList(),
+                        column.type()));
+            }
+        }
+        return new RowFormat(fields);
+    }
+
+    /** Is {@link #computePartials}, and returns each vector once. */
+    Vector[] computePartialColumns(int[] groups, int rowCount) {
+        computePartials(groups, rowCount);
+        return SharedAccumulator.listPartials(accumulators);
+    }
+
+    /** Lets {@code writer} replace the rows of the vectors of {@link #computePartialColumns}, and adds them to groups. */
+    void addPartialColumns(Consumer<Vector[]> writer, GroupedRows batch) {
+        writer.accept(SharedAccumulator.listPartials(accumulators));
+        if (ownPartials == null) {
+            ownPartials = BatchAdder.bindOwnPartials(store, accumulators);
+        }
+        ownPartials.addRows(batch);
+    }
+
     /** Replaces the rows of {@code target} with the final values of one call. */
     public void computeResults(int callIndex, int[] groups, int rowCount, Vector target) {
         SharedAccumulator.resetVector(target, rowCount);
@@ -151,8 +187,20 @@ public final class AggregateTable {
         }
     }
 
-    public GroupCodec createCodec() {
-        return new GroupCodec(store, accumulators);
+    public GroupCodec getCodec(Scope scope) {
+        return codecs.computeIfAbsent(scope, _ -> new GroupCodec(store, listAccumulators(scope)));
+    }
+
+    /** Discards all groups, and frees their memory. */
+    public void releaseMemory() {
+        accumulators.forEach(shared -> shared.accumulator().releaseMemory());
+        store.releaseMemory();
+        store.allocateGroup();
+    }
+
+    /** Returns the size of the fixed-width state of one group. */
+    public int getGroupBytes() {
+        return store.getStride() * Long.BYTES;
     }
 
     /** Returns about the stored size of the distinct values of one argument in all groups. */
@@ -190,12 +238,13 @@ public final class AggregateTable {
     }
 
     private BatchAdder createMerger(Scope scope) {
-        return new BatchAdder(
-                store,
-                InputKind.GROUPS,
-                accumulators.stream()
-                        .filter(shared -> scope.includes(shared.accumulator()))
-                        .toList());
+        return new BatchAdder(store, InputKind.GROUPS, listAccumulators(scope));
+    }
+
+    private List<SharedAccumulator> listAccumulators(Scope scope) {
+        return accumulators.stream()
+                .filter(shared -> scope.includes(shared.accumulator()))
+                .toList();
     }
 
     /** Bound input columns. */
@@ -214,10 +263,11 @@ public final class AggregateTable {
     public enum Scope {
         ALL,
         /** All but the value sets of {@code COUNT(DISTINCT)} and percentiles, whose size grows with the number of rows. */
-        SCALARS;
+        SCALARS,
+        VALUE_SETS;
 
         private boolean includes(Accumulator accumulator) {
-            return this == ALL || !(accumulator instanceof ValueSetAccumulator);
+            return this == ALL || accumulator instanceof ValueSetAccumulator == (this == VALUE_SETS);
         }
     }
 }

@@ -39,9 +39,7 @@ final class BatchAdder {
     /** Returns an input that adds what the {@link SharedAccumulator#partials} of {@code targets} hold at that time. */
     static AggregateTable.Input bindOwnPartials(GroupStore store, List<SharedAccumulator> targets) {
         BatchAdder adder = new BatchAdder(store, InputKind.PARTIALS, targets);
-        Vector[] partials = targets.stream()
-                .flatMap(shared -> Arrays.stream(shared.partials()))
-                .toArray(Vector[]::new);
+        Vector[] partials = SharedAccumulator.listPartials(targets);
         return batch -> adder.addBatch(partials, batch);
     }
 

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -32,7 +33,7 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
     private final GroupObjects<Int2IntOpenHashMap> multiplicities = new GroupObjects<>(
             () -> new Int2IntOpenHashMap(2), counts -> MAP_OVERHEAD_BYTES + counts.size() * MAP_ENTRY_BYTES);
     private final GroupStore store;
-    private final GroupBitmaps bitmaps = new GroupBitmaps();
+    private GroupBitmaps bitmaps = new GroupBitmaps();
     private final IntArrayList listedIds = new IntArrayList();
     private final KeyTable values;
     private final ValueIdCache cachedIds = new ValueIdCache();
@@ -174,6 +175,21 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
     }
 
     @Override
+    public void releaseMemory() {
+        super.releaseMemory();
+        multiplicities.clear();
+        bitmaps = new GroupBitmaps();
+        listedIds.clear();
+        listedIds.trim();
+        values.clear();
+        cachedIds.clear();
+        decodedValues[0] = new Vector(decodedValues[0].getType());
+        valueIds = IntArrays.EMPTY_ARRAY;
+        largestSetSize = 0;
+        compactionSize = MIN_COMPACTION_SIZE;
+    }
+
+    @Override
     public long getRetainedBytes() {
         return super.getRetainedBytes()
                 + bitmaps.getRetainedBytes()
@@ -239,13 +255,19 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
         reserveBitmaps();
     }
 
-    /** A value that has a multiplicity is also in the set of a pane. The next call waits until new values have paid for it. */
+    /** The next call waits until new values have paid for it. */
     private void removeUnusedValues() {
         int[][] idsByGroup = IntStream.range(0, store.getPeakGroupCount())
                 .mapToObj(group -> listIds(group).toIntArray())
                 .toArray(int[][]::new);
         BitSet used = new BitSet(values.size());
         Arrays.stream(idsByGroup).flatMapToInt(Arrays::stream).forEach(used::set);
+        for (int group = 0; group < idsByGroup.length; group++) {
+            Int2IntOpenHashMap counts = multiplicities.findObject(group);
+            if (counts != null) {
+                counts.keySet().forEach((IntConsumer) used::set);
+            }
+        }
         int[] usedIds = used.stream().toArray();
         values.retainKeys(usedIds, usedIds.length);
         cachedIds.clear();
@@ -258,6 +280,7 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
             }
             compactionSize += 2L * idsByGroup[group].length;
             if (multiplicities.findObject(group) != null) {
+                compactionSize += 2L * multiplicities.getOrCreateObject(group).size();
                 renumberIds(multiplicities.getOrCreateObject(group), usedIds);
             }
         }

@@ -154,6 +154,11 @@ final class DoubleSumAccumulator implements Accumulator {
     }
 
     @Override
+    public void releaseMemory() {
+        residues.releaseMemory();
+    }
+
+    @Override
     public long getRetainedBytes() {
         return residues.getRetainedBytes();
     }

@@ -6,132 +6,123 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.state.VectorCodec;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The snapshot encoding of groups. The header names the states, so a reader with other calls finds those it shares.
+ * The stored form of a batch of groups.
  *
  * <pre>
- * header: | state count: varint | for each state: name count: varint | names |
- * groups: | for each state: byte count: varint | its partial columns, as by VectorCodec |
+ * | for each state of the GroupLayout: byte count: varint | its partial columns, as by VectorCodec |
  * </pre>
  *
- * <p>FIRST_VALUE and LAST_VALUE omit their position in a snapshot that is taken at a cut. Every row that a restored group
- * still receives is later than the value, and the start of the pane compares with it as the position would.
+ * <p>FIRST_VALUE and LAST_VALUE may omit their position at a cut. Every row that such a group still receives is later than the
+ * value, and the start of the pane compares with it as the position would.
  */
 public final class GroupCodec {
-
     private static final int MAX_KEPT_BUFFER_BYTES = 1 << 16;
 
     private final GroupStore store;
     private final List<SharedAccumulator> accumulators;
-    private final ByteWriter header = new ByteWriter();
+    private final GroupLayout layout;
+    private final Map<GroupLayout, Decoder> decoders = new HashMap<>();
     private ByteWriter buffer = new ByteWriter();
-    private AggregateTable.@Nullable Input completeInput;
+    private @Nullable Decoder latestDecoder;
 
     GroupCodec(GroupStore store, List<SharedAccumulator> accumulators) {
         this.store = store;
         this.accumulators = accumulators;
-        header.writeVarint(accumulators.size());
-        for (SharedAccumulator shared : accumulators) {
-            header.writeVarint(shared.callNames().size());
-            shared.getStateNames().forEach(header::writeString);
-        }
+        layout = new GroupLayout(
+                accumulators.stream().map(SharedAccumulator::getStateNames).toList());
     }
 
-    public void writeHeader(ByteWriter target) {
-        target.writeBytes(header.getArray(), 0, header.getLength());
+    public GroupLayout getLayout() {
+        return layout;
     }
 
-    /** Writes at most {@link Vector#BATCH_CAPACITY} groups, with positions unless the snapshot is taken {@code atCut}. */
+    /** Writes at most {@link Vector#BATCH_CAPACITY} groups, with positions unless they are written {@code atCut}. */
     public void writeGroups(ByteWriter target, int[] groups, int groupCount, boolean atCut) {
         for (SharedAccumulator shared : accumulators) {
             buffer.setLength(0);
-            shared.computePartials(groups, groupCount);
-            for (Vector partial : atCut ? listStoredPartials(shared) : List.of(shared.partials())) {
-                VectorCodec.writeRows(buffer, partial, groupCount);
+            Vector[] partials = shared.computePartials(groups, groupCount);
+            int columnCount = atCut && shared.accumulator() instanceof FirstLastAccumulator ? 1 : partials.length;
+            for (int i = 0; i < columnCount; i++) {
+                VectorCodec.writeRows(buffer, partials[i], groupCount);
             }
             target.writeSlice(buffer.toSlice());
             if (buffer.getLength() > MAX_KEPT_BUFFER_BYTES) {
                 buffer = new ByteWriter();
-                Stream.of(shared.partials()).forEach(partial -> SharedAccumulator.resetVector(partial, 0));
+                discardPartials(shared);
             }
         }
     }
 
-    /** Reads a header, and returns a decoder for the groups that follow it in {@code source}. */
-    public Decoder readHeader(ByteReader source) {
-        int stateCount = source.readVarintAsInt();
-        Map<String, Integer> stateIndexByName = new HashMap<>();
-        for (int state = 0; state < stateCount; state++) {
-            for (int remaining = source.readVarintAsInt(); remaining > 0; remaining--) {
-                stateIndexByName.put(source.readString(), state);
+    /** Returns the decoder of groups that were written with {@code writtenLayout}. The states that it lacks stay empty. */
+    public Decoder getDecoder(GroupLayout writtenLayout) {
+        if (latestDecoder == null || !latestDecoder.writtenLayout.equals(writtenLayout)) {
+            latestDecoder = decoders.computeIfAbsent(writtenLayout, Decoder::new);
+        }
+        return latestDecoder;
+    }
+
+    private static void discardPartials(SharedAccumulator shared) {
+        for (Vector partial : shared.partials()) {
+            SharedAccumulator.resetVector(partial, 0);
+        }
+    }
+
+    /** Reads groups of one layout. */
+    public final class Decoder {
+        private final GroupLayout writtenLayout;
+        private final List<SharedAccumulator> targets;
+        private final int[] stateIndexes;
+        private final AggregateTable.Input input;
+
+        private Decoder(GroupLayout writtenLayout) {
+            this.writtenLayout = writtenLayout;
+            targets = accumulators.stream()
+                    .filter(shared -> writtenLayout.findState(shared.getStateNames()) >= 0)
+                    .toList();
+            stateIndexes = targets.stream()
+                    .mapToInt(shared -> writtenLayout.findState(shared.getStateNames()))
+                    .toArray();
+            input = BatchAdder.bindOwnPartials(store, targets);
+        }
+
+        /**
+         * Reads the next {@code writtenCount} groups, and adds those at the rows of {@code batch} to its groups.
+         *
+         * @param paneStart replaces the positions that were omitted
+         */
+        public void readGroups(ByteReader source, int writtenCount, GroupedRows batch, Position paneStart) {
+            ByteSlice[] states = writtenLayout.readStates(source);
+            if (batch.size() == 0) {
+                return;
             }
-        }
-        List<SharedAccumulator> restored = new ArrayList<>();
-        List<Integer> stateIndexes = new ArrayList<>();
-        for (SharedAccumulator shared : accumulators) {
-            shared.getStateNames().stream()
-                    .filter(stateIndexByName::containsKey)
-                    .findFirst()
-                    .ifPresent(name -> {
-                        restored.add(shared);
-                        stateIndexes.add(stateIndexByName.get(name));
-                    });
-        }
-        AggregateTable.Input input = restored.size() == accumulators.size()
-                ? getCompleteInput()
-                : BatchAdder.bindOwnPartials(store, restored);
-        return (writtenCount, rows, groups, paneStart) -> {
-            List<ByteSlice> states =
-                    Stream.generate(source::readSlice).limit(stateCount).toList();
-            if (rows.length > 0) {
-                for (int i = 0; i < restored.size(); i++) {
-                    readPartials(states.get(stateIndexes.get(i)), writtenCount, rows, paneStart, restored.get(i));
+            for (int i = 0; i < stateIndexes.length; i++) {
+                readPartials(new ByteReader(states[stateIndexes[i]]), writtenCount, paneStart, targets.get(i));
+            }
+            input.addRows(batch);
+            for (int i = 0; i < stateIndexes.length; i++) {
+                if (states[stateIndexes[i]].length() > MAX_KEPT_BUFFER_BYTES) {
+                    discardPartials(targets.get(i));
                 }
-                input.addRows(GroupedRows.ofAllRows(groups, rows.length));
             }
-        };
-    }
-
-    /** Is kept, because each page of evicted keys has a header. */
-    private AggregateTable.Input getCompleteInput() {
-        if (completeInput == null) {
-            completeInput = BatchAdder.bindOwnPartials(store, accumulators);
         }
-        return completeInput;
-    }
 
-    private static List<Vector> listStoredPartials(SharedAccumulator shared) {
-        return shared.accumulator() instanceof FirstLastAccumulator
-                ? List.of(shared.partials()[0])
-                : List.of(shared.partials());
-    }
-
-    private static Vector[] readPartials(
-            ByteSlice state, int writtenCount, int[] rows, Position paneStart, SharedAccumulator shared) {
-        ByteReader source = new ByteReader(state);
-        if (shared.accumulator() instanceof FirstLastAccumulator) {
-            FirstLastAccumulator.fillPositions(shared.partials(), rows.length, paneStart);
+        private static void readPartials(
+                ByteReader source, int rowCount, Position paneStart, SharedAccumulator shared) {
+            Vector[] partials = shared.partials();
+            discardPartials(shared);
+            int columnCount = 0;
+            while (columnCount < partials.length && source.getRemaining() > 0) {
+                VectorCodec.readRows(source, partials[columnCount++], rowCount);
+            }
+            if (columnCount < partials.length) {
+                FirstLastAccumulator.fillPositions(partials, rowCount, paneStart);
+            }
         }
-        for (int i = 0; source.getRemaining() > 0 && i < shared.partials().length; i++) {
-            Vector partial = shared.partials()[i];
-            Vector written = new Vector(partial.getType());
-            VectorCodec.readRows(source, written, writtenCount);
-            partial.gather(written, rows, rows.length);
-        }
-        return shared.partials();
-    }
-
-    /** Reads the groups of one snapshot or delta. */
-    @FunctionalInterface
-    public interface Decoder {
-        /** Reads the next {@code writtenCount} groups, and adds the one at {@code rows[i]} to {@code groups[i]}. */
-        void readGroups(int writtenCount, int[] rows, int[] groups, Position paneStart);
     }
 }

@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Variable-size state, which is created only for the groups that need it. */
 final class GroupObjects<T> {
-    private final List<@Nullable T> objects = new ArrayList<>();
+    private List<@Nullable T> objects = new ArrayList<>();
     private final Supplier<T> factory;
     private final ToLongFunction<T> sizeEstimator;
 
     /** The groups whose objects may have changed since they were measured, as a list and as a set. */
-    private final IntArrayList changedGroups = new IntArrayList();
+    private IntArrayList changedGroups = new IntArrayList();
 
     private boolean[] changed = {};
 
@@ -58,6 +58,14 @@ final class GroupObjects<T> {
                 measuredBytes -= changed[groups[i]] ? 0 : measureObject(removed);
             }
         }
+    }
+
+    void clear() {
+        objects = new ArrayList<>();
+        changedGroups = new IntArrayList();
+        changed = BooleanArrays.EMPTY_ARRAY;
+        measuredBytes = 0;
+        peakObjectBytes = 0;
     }
 
     /** Replaces each object with a new one, after passing both to {@code copier}. */

@@ -143,6 +143,15 @@ final class GroupStore {
         rangeEnd = nextGroup;
     }
 
+    /** Discards all groups, and frees the array. */
+    void releaseMemory() {
+        usedGroups.clear();
+        words = LongArrays.EMPTY_ARRAY;
+        peakGroupCount = 0;
+        nextGroup = 0;
+        rangeEnd = 0;
+    }
+
     long getRetainedBytes() {
         return (long) words.length * Long.BYTES + usedGroups.size() / Byte.SIZE;
     }

@@ -206,6 +206,11 @@ final class IntegerSumAccumulator implements Accumulator {
     }
 
     @Override
+    public void releaseMemory() {
+        upperWords = LongArrays.EMPTY_ARRAY;
+    }
+
+    @Override
     public long getRetainedBytes() {
         return (long) upperWords.length * Long.BYTES;
     }

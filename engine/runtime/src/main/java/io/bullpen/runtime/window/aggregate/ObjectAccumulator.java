@@ -87,6 +87,11 @@ abstract class ObjectAccumulator<T> implements Accumulator {
     }
 
     @Override
+    public void releaseMemory() {
+        objects.clear();
+    }
+
+    @Override
     public long getRetainedBytes() {
         return objects.getRetainedBytes();
     }

@@ -86,6 +86,11 @@ abstract class SelectingAccumulator implements Accumulator {
     }
 
     @Override
+    public void releaseMemory() {
+        value.releaseMemory();
+    }
+
+    @Override
     public final long getRetainedBytes() {
         return value.getRetainedBytes();
     }

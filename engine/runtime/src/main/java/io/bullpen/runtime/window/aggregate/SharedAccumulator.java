@@ -6,6 +6,7 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -21,6 +22,12 @@ record SharedAccumulator(Accumulator accumulator, List<String> callNames, Vector
                 accumulator.getPartialColumns().stream()
                         .map(column -> new Vector(column.type()))
                         .toArray(Vector[]::new));
+    }
+
+    static Vector[] listPartials(List<SharedAccumulator> accumulators) {
+        return accumulators.stream()
+                .flatMap(shared -> Arrays.stream(shared.partials()))
+                .toArray(Vector[]::new);
     }
 
     /** Empties {@code vector}. Aggregated strings rarely repeat, so each batch gets a dictionary of its own. */
@@ -45,7 +52,7 @@ record SharedAccumulator(Accumulator accumulator, List<String> callNames, Vector
         };
     }
 
-    /** Returns the names under which a snapshot records this state. */
+    /** Returns the names under which this state is stored. */
     List<String> getStateNames() {
         return callNames.stream()
                 .map(name -> getPartialColumns(name).getFirst().name())

@@ -109,6 +109,13 @@ sealed class StateAccumulator extends ObjectAccumulator<AggregateState> {
     }
 
     @Override
+    public void releaseMemory() {
+        super.releaseMemory();
+        factory.replaceDictionary();
+        compactionBytes = MIN_COMPACTION_BYTES;
+    }
+
+    @Override
     public long getRetainedBytes() {
         return super.getRetainedBytes() + factory.dictionary.getRetainedBytes();
     }

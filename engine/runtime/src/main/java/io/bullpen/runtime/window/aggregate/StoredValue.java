@@ -109,6 +109,12 @@ final class StoredValue {
                 getStart(stored) + getLength(stored));
     }
 
+    void releaseMemory() {
+        highBits = LongArrays.EMPTY_ARRAY;
+        strings = new ByteWriter(0);
+        compactionBytes = MIN_COMPACTION_BYTES;
+    }
+
     long getRetainedBytes() {
         return strings.getArray().length + (long) highBits.length * Long.BYTES;
     }
