@@ -100,7 +100,6 @@ class ForeignSyntaxTest {
             SELECT FIRST_VALUE(i ORDER BY l) FROM WINDOWS GROUP BY window_end
             SELECT MAX(i) WITHIN GROUP (ORDER BY l) FROM WINDOWS GROUP BY window_end
             SELECT MAX(i) FROM WINDOWS GROUP BY window_end, s WITH ROLLUP
-            SELECT MAX(i) FROM WINDOWS GROUP BY window_end, CUBE (s)
             SELECT s, window_end, MAX(i) FROM WINDOWS GROUP BY ALL
             SELECT i FROM events MINUS SELECT i FROM events
             SELECT i FROM events PREWHERE (b)

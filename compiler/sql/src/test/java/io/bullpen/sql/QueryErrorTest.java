@@ -65,6 +65,12 @@ class QueryErrorTest {
             SELECT 1 FROM events ASOF JOIN ^trades ON t <= trade_time | 0A000 | add l.t >= r.trade_time
             SELECT 1 FROM events ASOF JOIN trades ON ^t >= trade_time AND l < quantity | 0A000 | move other conditions to WHERE
             SELECT 1 FROM events JOIN trades ON ^t < trade_time AND trade_time < t | 22023 | no event times
+            SELECT 1 FROM WINDOWS ^GROUP BY ROLLUP (window_end, s) | 0A000 | every group needs its window
+            SELECT 1 FROM WINDOWS GROUP BY window_end, ROLLUP (s, ^'x') | 0A000 | no constant
+            SELECT ^GROUPING(i) FROM WINDOWS GROUP BY window_end, ROLLUP (s) | 42803 | terms of GROUP BY
+            SELECT ^SUM(i) OVER (PARTITION BY window_end) FROM WINDOWS | 0A000 | GROUP BY the window first
+            SELECT ^SUM(MAX(i)) OVER (PARTITION BY window_end ORDER BY s) FROM WINDOWS GROUP BY window_end, s | 0A000 | without ORDER BY
+            SELECT ^NTILE(2) OVER (ORDER BY t) FROM events | 42883 | results of a window
             SELECT 1 FROM events FULL JOIN ^trades ON t = trade_time | 0A000 | use JOIN or LEFT JOIN
             SELECT 1 FROM symbols JOIN ^trades USING (symbol) | 0A000 | on its right side
             SELECT i FROM events UNION ALL ^SELECT i, l FROM events | 42601 | has 2 columns; select 1

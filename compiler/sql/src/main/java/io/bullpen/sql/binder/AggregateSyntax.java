@@ -44,6 +44,8 @@ record AggregateSyntax(
         String name = SqlNodes.getFunctionName(call);
         return MODIFIERS.contains(call.getKind())
                 || OVER_ONLY_NAMES.contains(name)
+                || RelativeRanks.NAMES.contains(name)
+                || name.equals(GroupingSets.GROUPING_FUNCTION)
                 || name.equals(Grouping.CARRY_FUNCTION)
                 || AggregateFunction.findFunction(name).isPresent();
     }
@@ -176,9 +178,11 @@ record AggregateSyntax(
     AggregateFunction resolveFunction() {
         AggregateFunction function = AggregateFunction.findFunction(getName()).orElse(null);
         if (function == null) {
-            String correction = OVER_ONLY_NAMES.contains(getName())
-                    ? "add OVER (PARTITION BY key ORDER BY time_column)"
-                    : "use an aggregate, LAG, EMA, RANK, DENSE_RANK or ROW_NUMBER";
+            String correction = RelativeRanks.NAMES.contains(getName())
+                    ? "rank the results of a window, with OVER (PARTITION BY window_end ORDER BY value)"
+                    : OVER_ONLY_NAMES.contains(getName())
+                            ? "add OVER (PARTITION BY key ORDER BY time_column)"
+                            : "use an aggregate, LAG, EMA, RANK, DENSE_RANK or ROW_NUMBER";
             throw new QueryException(
                     SqlState.UNDEFINED_FUNCTION,
                     "function %s is not supported here; %s".formatted(getName(), correction));

@@ -12,6 +12,8 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Lambda;
 import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.ScanNode;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
@@ -111,11 +113,20 @@ final class BindingContext {
     /** Bounds the size of the plan, in which each use of a common table expression is a copy. */
     void countScan(SqlNode node) {
         if (++scanCount > MAX_SCAN_COUNT) {
-            throw createError(
-                    node,
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "query reads tables more than %d times; split it".formatted(MAX_SCAN_COUNT));
+            throw createError(node, SqlState.PROGRAM_LIMIT_EXCEEDED, describeScanLimit());
         }
+    }
+
+    /** Counts the scans of a further copy of {@code node}. */
+    void countScans(LogicalNode node) {
+        if (node instanceof ScanNode && ++scanCount > MAX_SCAN_COUNT) {
+            throw new QueryException(SqlState.PROGRAM_LIMIT_EXCEEDED, describeScanLimit());
+        }
+        node.getInputs().forEach(this::countScans);
+    }
+
+    private static String describeScanLimit() {
+        return "query reads tables more than %d times; split it".formatted(MAX_SCAN_COUNT);
     }
 
     void markInexactTime(Expression eventTime) {

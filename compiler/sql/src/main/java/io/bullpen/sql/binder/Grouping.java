@@ -15,7 +15,9 @@ import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.UnionNode;
 import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.sql.BoundedQuery;
 import java.util.ArrayList;
@@ -24,7 +26,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
@@ -49,12 +54,16 @@ final class Grouping {
     private final Map<AggregateCall, AggregateCall> calls = new LinkedHashMap<>();
 
     private final int fillCount;
+    private final GroupingSets sets;
+    private Expression setIndex = Literals.ofInt(0);
 
     /** The argument of LOCF by its column. */
     private final Map<ColumnReference, Expression> carriedValues = new LinkedHashMap<>();
 
-    /** Groups {@code input} by {@code terms}, which must include the window unless the rows are stored. */
-    Grouping(BindingContext context, Relation input, SqlNode clause, List<Expression> terms) {
+    /** Groups {@code input} by each of {@code sets}, which must include the window unless the rows are stored. */
+    Grouping(BindingContext context, Relation input, SqlNode clause, GroupingSets sets) {
+        List<Expression> terms = sets.listTerms();
+        this.sets = sets;
         this.context = context;
         this.input = input;
         inputBinder = new ExpressionBinder(context, input.scope());
@@ -69,6 +78,18 @@ final class Grouping {
                 .filter(term -> ungrouped == null || !ungrouped.isWindowColumn(term))
                 .distinct()
                 .forEach(term -> addKey(context.requireComputable(clause, term)));
+        if (ungrouped != null
+                && terms.stream().anyMatch(term -> ungrouped.isWindowColumn(term) && !sets.isAlwaysGrouped(term))) {
+            throw context.createUnsupportedError(
+                    clause, "every group needs its window; write GROUP BY window_start, window_end, ROLLUP (keys)");
+        }
+        if (sets.sets().size() > 1) {
+            setIndex = context.createColumn("set", SqlType.INT, false);
+            context.locateErrors(clause, () -> {
+                sets.sets().stream().skip(1).forEach(_ -> context.countScans(input.node()));
+                return clause;
+            });
+        }
     }
 
     private WindowColumns bindWindow(SqlNode clause, List<Expression> terms) {
@@ -141,8 +162,10 @@ final class Grouping {
     }
 
     private void addKey(Expression key) {
-        ColumnReference result =
-                context.createColumn(input.scope().findName(key).orElse("key"), key.type(), context.isNullable(key));
+        ColumnReference result = context.createColumn(
+                input.scope().findName(key).orElse("key"),
+                key.type(),
+                context.isNullable(key) || !sets.isAlwaysGrouped(key));
         keys.add(new NamedExpression(result.name(), Coercions.requireStorable(key)));
         // A literal stays in place, because some functions require one.
         if (!(key instanceof Literal)) {
@@ -157,6 +180,15 @@ final class Grouping {
         }
         return syntax.bindAggregate(
                 node -> context.requireComputable(node, inputBinder.bindExpression(node)), this::addCall);
+    }
+
+    /** Binds {@code GROUPING(terms)}. */
+    Expression bindOmissionMask(SqlCall call, List<Expression> terms) {
+        if (terms.isEmpty() || terms.size() >= Integer.SIZE || !sets.listTerms().containsAll(terms)) {
+            throw context.createError(
+                    call, SqlState.GROUPING_ERROR, "GROUPING takes 1 to 31 terms of GROUP BY; pass those");
+        }
+        return sets.buildOmissionMask(setIndex, terms);
     }
 
     boolean fillsGaps() {
@@ -204,6 +236,32 @@ final class Grouping {
         return rewritten;
     }
 
+    private WindowAggregateNode buildAggregation(List<NamedExpression> groupKeys) {
+        return new WindowAggregateNode(
+                input.node(),
+                window.window(),
+                List.copyOf(groupKeys),
+                window.start(),
+                window.end(),
+                List.copyOf(calls.values()));
+    }
+
+    private LogicalNode buildSet(int index, ColumnReference indexColumn) {
+        Predicate<NamedExpression> isGrouped = key -> sets.sets().get(index).contains(key.expression());
+        List<NamedExpression> columns = new ArrayList<>();
+        keys.forEach(key -> columns.add(new NamedExpression(
+                key.name(),
+                isGrouped.test(key)
+                        ? key.toReference()
+                        : Literal.of(null, key.expression().type()))));
+        Stream.concat(
+                        Stream.of(window.start(), window.end()),
+                        calls.values().stream().map(AggregateCall::toReference))
+                .forEach(column -> columns.add(new NamedExpression(column.name(), column)));
+        columns.add(new NamedExpression(indexColumn.name(), Literals.ofInt(index)));
+        return new ProjectNode(buildAggregation(keys.stream().filter(isGrouped).toList()), List.copyOf(columns));
+    }
+
     /** Builds the aggregation of the calls bound so far. Its scope serves only to name the window's time. */
     Relation buildRelation() {
         LogicalNode node = resultWindow.isSession()
@@ -214,13 +272,11 @@ final class Grouping {
                         window.start(),
                         window.end(),
                         List.copyOf(calls.values()))
-                : new WindowAggregateNode(
-                        input.node(),
-                        window.window(),
-                        List.copyOf(keys),
-                        window.start(),
-                        window.end(),
-                        List.copyOf(calls.values()));
+                : setIndex instanceof ColumnReference indexColumn
+                        ? new UnionNode(IntStream.range(0, sets.sets().size())
+                                .mapToObj(index -> buildSet(index, indexColumn))
+                                .toList())
+                        : buildAggregation(keys);
         if (input.isStored()) {
             return new Relation(node, NameScope.EMPTY, null, null);
         }

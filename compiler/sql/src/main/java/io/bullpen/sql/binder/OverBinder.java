@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -29,6 +30,9 @@ import org.apache.calcite.sql.SqlNodeList;
 /** Collects the OVER calls of one SELECT. Calls with the same PARTITION BY become one node. */
 final class OverBinder {
     private static final Frame ALL_PRECEDING_ROWS = new Frame(Frame.Unit.ROWS, Frame.UNBOUNDED);
+
+    /** The results of one window have one event time. */
+    private static final Frame PEERS = new Frame(Frame.Unit.RANGE, 0);
 
     private record Ranking(RankFunction function, List<Expression> keys, List<SortKey> order) {}
 
@@ -63,7 +67,7 @@ final class OverBinder {
         if (columns != null
                 && keys.stream().anyMatch(columns::identifiesWindow)
                 && keys.stream().noneMatch(OverBinder::isSessionGap)) {
-            return bindRanking(
+            return bindWithinWindow(
                     syntax,
                     window,
                     keys.stream().filter(key -> !columns.isWindowColumn(key)).toList());
@@ -122,7 +126,9 @@ final class OverBinder {
     private void validateModifiers(AggregateSyntax syntax) {
         String name = syntax.getName();
         boolean selectsRow = Set.of("FIRST_VALUE", "LAST_VALUE", "LAG").contains(name);
-        boolean keepsNulls = RankFunction.hasName(name) || (selectsRow && !syntax.ignoresNulls());
+        boolean keepsNulls = RankFunction.hasName(name)
+                || RelativeRanks.NAMES.contains(name)
+                || (selectsRow && !syntax.ignoresNulls());
         if (keepsNulls && (syntax.filter() != null || syntax.ignoresNulls())) {
             throw context.createUnsupportedError(
                     syntax.call(),
@@ -158,20 +164,51 @@ final class OverBinder {
                 "OVER must ORDER BY the event time alone, ascending; " + input.describeEventTime());
     }
 
-    private Expression bindRanking(AggregateSyntax syntax, WindowSpecification window, List<Expression> keys) {
-        if (!RankFunction.hasName(syntax.getName())) {
-            throw context.createUnsupportedError(
-                    syntax.call(),
-                    syntax.getName() + " cannot be partitioned by window; use ROW_NUMBER, or GROUP BY the window");
-        }
+    private Expression bindWithinWindow(AggregateSyntax syntax, WindowSpecification window, List<Expression> keys) {
+        String name = syntax.getName();
         List<SortKey> order = window.orderBy().stream()
                 .map(term -> SqlNodes.bindSortKey(term, binder))
                 .toList();
         Stream.concat(keys.stream(), order.stream().map(SortKey::expression))
                 .forEach(value -> context.requireComputable(syntax.call(), value));
+        if (RankFunction.hasName(name)) {
+            return addRanking(RankFunction.valueOf(name), keys, order);
+        }
+        if (!Objects.requireNonNull(input.window()).grouped()) {
+            throw context.createUnsupportedError(
+                    syntax.call(),
+                    name
+                            + " cannot be partitioned by the window of ungrouped rows; use ROW_NUMBER, or GROUP BY the window first");
+        }
+        if (RelativeRanks.NAMES.contains(name)) {
+            return RelativeRanks.buildCall(
+                    syntax.bindArguments(binder),
+                    order,
+                    countSortableRows(keys, order),
+                    (function, rankOrder) -> addRanking(function, keys, rankOrder));
+        }
+        if (!order.isEmpty() || !window.coversPartition() || name.equals("LAG") || name.equals("EMA")) {
+            throw context.createUnsupportedError(
+                    syntax.call(),
+                    "within a window, OVER takes a ranking, or an aggregate without ORDER BY and a frame; remove those, or remove the window from PARTITION BY");
+        }
+        return syntax.bindAggregate(
+                binder, call -> addCall(keys, new OverCall(applyNullTreatment(syntax, call), PEERS, 0)));
+    }
+
+    private Expression addRanking(RankFunction function, List<Expression> keys, List<SortKey> order) {
         return ranks.computeIfAbsent(
-                new Ranking(RankFunction.valueOf(syntax.getName()), keys, order),
-                _ -> context.createColumn("rank", SqlType.BIGINT, false));
+                new Ranking(function, keys, order), _ -> context.createColumn("rank", SqlType.BIGINT, false));
+    }
+
+    /** A ranking removes a row whose sort key is an error, so the count's argument is an error there too, and never NULL. */
+    private Expression countSortableRows(List<Expression> keys, List<SortKey> order) {
+        Expression argument = order.stream()
+                .map(key -> Conditions.buildIsNull(key.expression()))
+                .reduce((left, right) -> Conditions.buildComparison(ScalarFunction.EQUAL, left, right))
+                .orElse(null);
+        return addCall(
+                keys, new OverCall(new AggregateCall("", AggregateFunction.COUNT, argument, SqlType.BIGINT), PEERS, 0));
     }
 
     private Expression bindLag(AggregateSyntax syntax, List<Expression> keys) {

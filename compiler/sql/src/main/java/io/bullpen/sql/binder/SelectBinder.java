@@ -56,13 +56,27 @@ final class SelectBinder {
         if (groupBy == null && input.isStored() && AggregateSyntax.isAggregation(select)) {
             groupBy = SqlNodeList.EMPTY;
         }
+        if (groupBy != null && GroupingSets.hasExpansion(groupBy)) {
+            input = separateColumns(groupBy);
+            inputBinder = new ExpressionBinder(context, input.scope());
+        }
         grouping = groupBy == null
                 ? null
-                : new Grouping(
-                        context,
-                        input,
-                        groupBy,
-                        groupBy.stream().map(this::bindGroupTerm).toList());
+                : new Grouping(context, input, groupBy, GroupingSets.bindClause(context, groupBy, this::bindGroupTerm));
+    }
+
+    /** Gives each field a column, because an omitted key is NULL while an equal expression of other keys is not. */
+    private Relation separateColumns(SqlNode clause) {
+        WindowColumns window = input.window();
+        if (window == null || window.isSession() || window.fillCount() > 0) {
+            throw context.createUnsupportedError(
+                    clause,
+                    "ROLLUP and CUBE need TUMBLE, HOP or CUMULATE without GAP_FILL; write each grouping as a SELECT");
+        }
+        return window.grouped()
+                ? InputProjection.renameColumns(context, input, false, null)
+                : InputProjection.renameColumns(context, input.withWindow(null), false, window)
+                        .withWindow(window);
     }
 
     private boolean groupsWithoutWindow() {
@@ -71,7 +85,9 @@ final class SelectBinder {
         if (groupBy == null) {
             return AggregateSyntax.isAggregation(select);
         }
-        return window == null || groupBy.stream().map(this::bindGroupTerm).noneMatch(window::identifiesWindow);
+        return window == null
+                || GroupingSets.bindClause(context, groupBy, this::bindGroupTerm).listTerms().stream()
+                        .noneMatch(window::identifiesWindow);
     }
 
     /** A name means an input column before it means an alias, and an integer is a 1-based index in the select list. */
@@ -158,7 +174,8 @@ final class SelectBinder {
                 context,
                 rows,
                 select,
-                fields.stream().map(NameScope.Field::expression).toList());
+                GroupingSets.ofTerms(
+                        fields.stream().map(NameScope.Field::expression).toList()));
         return byAllColumns
                 .buildRelation()
                 .withScope(new NameScope(fields.stream()
@@ -187,6 +204,11 @@ final class SelectBinder {
             }
             return grouping.carryValue(finishExpression(
                     call, inputBinder.withAggregates(this::bindAggregate).bindExpression(call.<SqlNode>operand(0))));
+        }
+        if (grouping != null && SqlNodes.getFunctionName(call).equals(GroupingSets.GROUPING_FUNCTION)) {
+            return grouping.bindOmissionMask(
+                    call,
+                    call.getOperandList().stream().map(this::bindGroupTerm).toList());
         }
         AggregateSyntax.of(call).resolveFunction();
         if (grouping == null) {

@@ -45,6 +45,7 @@ final class StreamJoinBinder {
     private final List<SqlNode> tolerances = new ArrayList<>();
     private final Input left;
     private final Input right;
+    private final @Nullable FullJoin fullJoin;
 
     /** The window table function of the left input of an ASOF join, which applies to the results. */
     private final @Nullable WindowColumns pendingWindow;
@@ -73,13 +74,23 @@ final class StreamJoinBinder {
         this.context = context;
         this.join = join;
         asOf = context.isAsOfJoin(join);
-        outer = join.getJoinType() == JoinType.LEFT;
+        boolean full = join.getJoinType() == JoinType.FULL;
+        outer = full || join.getJoinType() == JoinType.LEFT;
         WindowColumns window = leftInput.window();
         pendingWindow = asOf && window != null && !window.grouped() && !window.isSession() ? window : null;
-        left = prepareInput(join.getLeft(), pendingWindow == null ? leftInput : leftInput.withWindow(null), false);
+        left = prepareInput(join.getLeft(), pendingWindow == null ? leftInput : leftInput.withWindow(null), full);
         right = prepareInput(join.getRight(), rightBinder.get(), outer);
         bounds = new TimeBounds(
                 left.renamed(), pendingWindow == null ? 0 : pendingWindow.inputLagNanos(), right.renamed());
+        if (full && !FullJoin.hasEqualWindows(left.renamed(), right.renamed())) {
+            throw createFullJoinError();
+        }
+        fullJoin = full
+                ? new FullJoin(
+                        context,
+                        Objects.requireNonNull(left.renamed().window()),
+                        Objects.requireNonNull(right.renamed().window()))
+                : null;
     }
 
     /** An inner join whose own condition does not bound the times also takes bounds, keys and filters from {@code where}. */
@@ -90,7 +101,7 @@ final class StreamJoinBinder {
             Supplier<Relation> rightBinder,
             @Nullable SqlNode where) {
         if (join.isNatural()
-                || !Set.of(JoinType.INNER, JoinType.LEFT, JoinType.COMMA, JoinType.CROSS)
+                || !Set.of(JoinType.INNER, JoinType.LEFT, JoinType.FULL, JoinType.COMMA, JoinType.CROSS)
                         .contains(join.getJoinType())) {
             throw context.createUnsupportedError(
                     join.getRight(), "this kind of join is not supported; use JOIN or LEFT JOIN, with ON or USING");
@@ -98,6 +109,31 @@ final class StreamJoinBinder {
         StreamJoinBinder binder = new StreamJoinBinder(context, join, left, rightBinder);
         return context.locateErrors(
                 Objects.requireNonNullElse(join.getCondition(), join.getRight()), () -> binder.bindConditions(where));
+    }
+
+    private QueryException createFullJoinError() {
+        return context.createUnsupportedError(
+                join.getRight(),
+                "a FULL JOIN needs equal TUMBLE, HOP or CUMULATE windows on both sides, and must equate their window_end; otherwise use JOIN or LEFT JOIN");
+    }
+
+    /** A USING column of a FULL JOIN belongs to neither input, so each keeps its own copy under its qualified name. */
+    private NameScope mergeUsingColumns(FullJoin full, SqlNodeList names) {
+        List<NameScope.Field> merged = new ArrayList<>();
+        List<NameScope.Field> others = new ArrayList<>(
+                left.scope().appendFields(right.scope().fields()).fields());
+        for (SqlNode name : names) {
+            NameScope.Field leftField = left.scope().resolveField((SqlIdentifier) name);
+            NameScope.Field rightField = right.scope().resolveField((SqlIdentifier) name);
+            if (others.contains(leftField)) {
+                merged.add(new NameScope.Field(
+                        "", leftField.name(), full.mergeColumns(leftField.expression(), rightField.expression())));
+            }
+            others.replaceAll(field -> field.equals(leftField) || field.equals(rightField)
+                    ? new NameScope.Field(field.table(), field.name(), field.expression(), true)
+                    : field);
+        }
+        return new NameScope(merged).appendFields(others);
     }
 
     private Input prepareInput(SqlNode node, Relation input, boolean nullable) {
@@ -138,6 +174,7 @@ final class StreamJoinBinder {
         NameScope scope = left.scope().appendFields(right.scope().fields());
         if (join.getCondition() instanceof SqlNodeList names) {
             scope = JoinBinder.bindUsing(left.scope(), right.scope(), names, this::addUsingColumn);
+            scope = fullJoin == null ? scope : mergeUsingColumns(fullJoin, names);
         } else if (join.getCondition() != null) {
             bindOn(join.getCondition(), new ExpressionBinder(context, scope));
         }
@@ -225,6 +262,12 @@ final class StreamJoinBinder {
     }
 
     private JoinRange bindRange() {
+        if (fullJoin != null
+                && (!bounds.isSufficient(false)
+                        || bounds.toRange(false).lowerNanos() != 0
+                        || bounds.toRange(false).upperNanos() != 0)) {
+            throw createFullJoinError();
+        }
         boolean requiresBounds = asOf || outer || leftKeys.isEmpty();
         if (requiresBounds && !bounds.isSufficient(asOf)) {
             String message = asOf
@@ -249,7 +292,7 @@ final class StreamJoinBinder {
     }
 
     private Relation buildRelation(NameScope scope, JoinRange range) {
-        LogicalNode rightRows = buildInput(right, rightKeys, takeFilters(right));
+        LogicalNode rightRows = buildInput(right, rightKeys, fullJoin == null ? takeFilters(right) : List.of());
         LogicalNode leftRows = buildInput(left, leftKeys, outer ? List.of() : takeFilters(left));
         if (asOf && residuals.stream().anyMatch(right::affectsValue)) {
             throw new QueryException(
@@ -265,6 +308,9 @@ final class StreamJoinBinder {
                 range,
                 outer && !asOf ? residual : Literals.TRUE,
                 outer);
+        if (fullJoin != null) {
+            return fullJoin.buildRelation(node, scope);
+        }
         Relation joined = deriveEventTime(range).withNode(node).withScope(scope);
         return outer && !asOf
                 ? joined

@@ -57,6 +57,14 @@ record WindowSpecification(SqlNodeList partitionBy, SqlNodeList orderBy, SqlWind
         return resolveWindow(definitions.get(index), definitions.subList(0, index));
     }
 
+    /** Returns true if there is no frame clause, or both of its bounds are UNBOUNDED. */
+    boolean coversPartition() {
+        SqlNode lower = frameClause.getLowerBound();
+        SqlNode upper = frameClause.getUpperBound();
+        return lower == null
+                || (SqlWindow.isUnboundedPreceding(lower) && upper != null && SqlWindow.isUnboundedFollowing(upper));
+    }
+
     Frame bindFrame(BindingContext context) {
         SqlNode lower = frameClause.getLowerBound();
         SqlNode upper = frameClause.getUpperBound();

@@ -46,6 +46,42 @@ class WindowExamplesTest {
     }
 
     @Test
+    void relatesEachResultToThoseOfItsWindow() {
+        addRows("a 1 0.1, b 3 0.2, c 3 0.3, d 13 0.4, a 5 1.5");
+
+        assertResults("""
+                SELECT k, 100 * SUM(v) / SUM(SUM(v)) OVER w, NTILE(3) OVER (w ORDER BY SUM(v)),
+                  CAST(30 * PERCENT_RANK() OVER (w ORDER BY SUM(v)) AS INT), CAST(4 * CUME_DIST() OVER (w ORDER BY SUM(v)) AS INT)
+                FROM TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND) GROUP BY k, window_start, window_end
+                WINDOW w AS (PARTITION BY window_end)
+                """, "d 65 3 30 4, b 15 1 10 3, c 15 2 10 3, a 5 1 0 1, a 100 1 0 4");
+    }
+
+    @Test
+    void rollsUpKeysWithinEachWindow() {
+        addRows("a 1 0.1, a 2 0.2, b 2 0.3");
+
+        assertResults("""
+                WITH e AS (SELECT *, v + 1 AS w FROM events)
+                SELECT COALESCE(k, 'all'), COALESCE(w, 0), GROUPING(k, w), SUM(v)
+                FROM TUMBLE(TABLE e, DESCRIPTOR(t), INTERVAL '1' SECOND) GROUP BY window_end, ROLLUP (k, w) HAVING SUM(v) > 1
+                """, "a 3 0 2, b 3 0 2, a 0 1 3, b 0 1 2, all 0 3 5");
+    }
+
+    @Test
+    void keepsTheUnmatchedResultsOfBothSidesOfAFullJoin() {
+        addRows("a 1 0.1, a 2 0.2, b 3 0.3, c 4 0.4, c 6 1.2");
+
+        assertResults("""
+                WITH sums AS (
+                  SELECT k, window_end, MOD(v, 2) AS parity, SUM(v) AS total
+                  FROM TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND) GROUP BY k, window_end, MOD(v, 2))
+                SELECT k, SECOND(window_end), COALESCE(l.total, 0), COALESCE(r.total, 0), COALESCE(l.k, 'none')
+                FROM (SELECT * FROM sums WHERE parity = 1) l FULL JOIN (SELECT * FROM sums WHERE parity = 0) r USING (k, window_end)
+                """, "a 1 1 2 a, b 1 3 0 b, c 1 0 4 none, c 2 0 6 none");
+    }
+
+    @Test
     void ranksTiesInEventOrder() {
         addRows("a 5 0.1, b 9 0.2, c 5 0.3, d 5 0.05, e 1 1");
 
