@@ -103,7 +103,7 @@ public final class QueryNormalizer {
         QueryNormalizer normalizer = node.getInputs().size() == 1
                 ? normalizeNode(query, node.getInputs().getFirst(), pruner, laterFilters.prependNode(node))
                 : new QueryNormalizer(query, node.findStream(), pruner);
-        normalizer.addNode(node, query.joinsOnFilters() ? laterFilters : LaterFilters.NONE);
+        normalizer.addNode(node, query.usesFormat4Rules() ? laterFilters : LaterFilters.NONE);
         return normalizer;
     }
 
@@ -327,6 +327,9 @@ public final class QueryNormalizer {
             Expression value = bindings.resolveExpression(column.expression());
             carried.add(new NamedExpression(Digest.createName("locf", inputName, value), value));
             bindings.bindColumn(column.name(), carried.getLast().toReference());
+            if (query.usesFormat4Rules() && Expressions.canFail(value, fallibleColumns)) {
+                fallibleColumns.add(carried.getLast().toReference());
+            }
         }
         Segment.Aggregate aggregate = (Segment.Aggregate) segments.getLast();
         var filled = new FilledWindows(

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param namingCohort if it has resumed from saved state, the cohort from which the column names in that state derive
  * @param schemaId the ID of the schema of its results, if {@code format} uses a registry
  * @param inheritedRouting that of the version which it succeeds, or null if the routing follows from {@code plan}
- * @param joinsOnFilters true if the equalities in the filters after a join are keys of its state. It is false in formats 1 to 3.
+ * @param usesFormat4Rules false for a query of formats 1 to 3, whose state would lose its identity under these rules: the equalities
+ *     in the filters after a join are keys of its state, and an error in a {@code LOCF} value removes its row from later operators
  */
 public record StandingQuery(
         @Stored("id") int id,
@@ -41,8 +42,8 @@ public record StandingQuery(
         @Stored(value = "inheritedRouting", defaultJson = "null") @Nullable
         ResultRouting inheritedRouting,
 
-        @Stored(value = "joinsOnFilters", defaultJson = "false")
-        boolean joinsOnFilters) {
+        @Stored(value = "usesFormat4Rules", defaultJson = "false")
+        boolean usesFormat4Rules) {
     public static final int PRIMARY_COHORT = 0;
     /** The output index of a query's evaluation errors. Result partitions have the indexes from 0. */
     public static final int ERROR_OUTPUT = -1;
@@ -78,7 +79,7 @@ public record StandingQuery(
                 null,
                 0,
                 null,
-                /* joinsOnFilters= */ true);
+                /* usesFormat4Rules= */ true);
     }
 
     public StandingQuery withCohort(int newCohort) {
@@ -89,7 +90,7 @@ public record StandingQuery(
     public StandingQuery withColumnNamesOf(StandingQuery saved) {
         return copyWith(copy -> {
             copy.namingCohort = Objects.requireNonNullElse(saved.namingCohort, saved.cohort);
-            copy.joinsOnFilters = saved.joinsOnFilters;
+            copy.usesFormat4Rules = saved.usesFormat4Rules;
         });
     }
 
@@ -99,7 +100,7 @@ public record StandingQuery(
         return copyWith(copy -> {
             copy.cohort = other.cohort;
             copy.namingCohort = other.namingCohort;
-            copy.joinsOnFilters = other.joinsOnFilters;
+            copy.usesFormat4Rules = other.usesFormat4Rules;
         });
     }
 
@@ -153,7 +154,7 @@ public record StandingQuery(
                 copy.namingCohort,
                 copy.schemaId,
                 copy.inheritedRouting,
-                copy.joinsOnFilters);
+                copy.usesFormat4Rules);
     }
 
     /** The components that can change. */
@@ -171,6 +172,6 @@ public record StandingQuery(
         @Nullable
         ResultRouting inheritedRouting = inheritedRouting();
 
-        boolean joinsOnFilters = joinsOnFilters();
+        boolean usesFormat4Rules = usesFormat4Rules();
     }
 }

@@ -82,6 +82,19 @@ class WindowExamplesTest {
     }
 
     @Test
+    void removesARowWhoseCarriedValueIsAnErrorFromALaterWindow() {
+        addRows("a 2 0.1, b 0 0.2");
+
+        assertResults("""
+                WITH filled AS (
+                  SELECT k, window_time, LOCF(6 / SUM(v)) AS ratio
+                  FROM TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND, GAP_FILL => INTERVAL '1' SECOND)
+                  GROUP BY k, window_start, window_end)
+                SELECT COUNT(*), MAX(ratio) FROM TUMBLE(TABLE filled, DESCRIPTOR(window_time), INTERVAL '2' SECOND) GROUP BY window_end
+                """, "2 3");
+    }
+
+    @Test
     void ranksTiesInEventOrder() {
         addRows("a 5 0.1, b 9 0.2, c 5 0.3, d 5 0.05, e 1 1");
 
