@@ -17,6 +17,7 @@ final class CopyOptionsParser {
     private final boolean loadsRows;
     private final Map<String, Token> tokensByOption = new HashMap<>();
     private boolean csv;
+    private boolean parquet;
     private boolean header;
     private boolean replace;
     private char quote = '"';
@@ -28,6 +29,19 @@ final class CopyOptionsParser {
     CopyOptionsParser(TokenCursor cursor, boolean loadsRows) {
         this.cursor = cursor;
         this.loadsRows = loadsRows;
+    }
+
+    /** Reads the options of COPY TO. */
+    Statement readCopyOut(Statement source) {
+        CopyOptions options = readOptions();
+        if (!parquet) {
+            return new Statement.CopyOut(source, options);
+        }
+        List.of("header", "delimiter", "null").forEach(option -> refuseOption(option, "FORMAT csv or text"));
+        if (source instanceof Statement.Subscribe) {
+            refuseOption("format", "csv or text for a subscription, because a Parquet file needs an end");
+        }
+        return new Statement.CopyParquet(source);
     }
 
     CopyOptions readOptions() {
@@ -79,7 +93,11 @@ final class CopyOptionsParser {
                     "option %s is repeated; set it once".formatted(option.toUpperCase(Locale.ROOT)));
         }
         switch (name.value()) {
-            case "format" -> csv = readChoice("csv", "text").equals("csv");
+            case "format" -> {
+                String format = loadsRows ? readChoice("csv", "text") : readChoice("csv", "text", "parquet");
+                csv = format.equals("csv");
+                parquet = format.equals("parquet");
+            }
             case "csv" -> csv = true;
             case "header" -> header = readBoolean();
             case "replace" -> replace = readBoolean();

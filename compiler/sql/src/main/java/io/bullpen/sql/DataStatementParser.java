@@ -65,7 +65,7 @@ final class DataStatementParser {
         if (cursor.tryConsume("(")) {
             Statement source = readRowSource();
             cursor.expectTokens(")", "to", "stdout");
-            return new Statement.CopyOut(source, new CopyOptionsParser(cursor, false).readOptions());
+            return new CopyOptionsParser(cursor, false).readCopyOut(source);
         }
         int tableOffset = cursor.peekToken().start();
         String table = readTableName();
@@ -82,7 +82,7 @@ final class DataStatementParser {
         String prefix = "SELECT " + selectList + " FROM ";
         // The offset aligns the table's name with its occurrence in the script.
         SqlText query = new SqlText(prefix + SqlScript.quoteIdentifier(table), tableOffset - prefix.length());
-        return new Statement.CopyOut(new Statement.Select(query), new CopyOptionsParser(cursor, false).readOptions());
+        return new CopyOptionsParser(cursor, false).readCopyOut(new Statement.Select(query));
     }
 
     Statement readInsert() {

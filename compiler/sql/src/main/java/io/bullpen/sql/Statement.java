@@ -163,6 +163,9 @@ public sealed interface Statement {
     /** Sends the rows of a {@link Select} or a {@link Subscribe} to the client. */
     record CopyOut(Statement source, CopyOptions options) implements Statement {}
 
+    /** Sends the rows of {@code source} to the client as one Parquet file. */
+    record CopyParquet(Statement source) implements Statement {}
+
     /** Inserts rows of constant expressions. Empty {@code columns} mean all columns. */
     record Insert(
             String table,

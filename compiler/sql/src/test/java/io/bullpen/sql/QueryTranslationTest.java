@@ -167,7 +167,7 @@ class QueryTranslationTest {
                         List.of(new SortKey(SYMBOL, false, true), new SortKey(SYMBOL, true, true)),
                         2,
                         5L,
-                        null));
+                        Map.of()));
     }
 
     @ParameterizedTest

@@ -2,6 +2,7 @@ package io.bullpen.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.bullpen.cli.local.LocalStatus;
 import io.bullpen.cli.local.Role;
@@ -113,6 +114,46 @@ class ServingTest {
                 assertThatThrownBy(lookup::executeQuery).hasMessageContaining("transaction is aborted");
             }
         }
+    }
+
+    /** A record that cannot be decoded fails exactly the statements that read its partition. */
+    @Test
+    void readsOnePartitionOfTheResultsForAKey() throws Exception {
+        createIndex("pruned");
+        appendRows("pruned", 0, KEY_COUNT);
+        waitForRows("pruned", KEY_COUNT);
+        executeSql("DROP INDEX pruned_latest");
+        String sql = "SELECT id FROM pruned_rows WHERE symbol = '%d'";
+        for (int key = 0; key < 30; key++) {
+            assertThat(executeSql(sql.formatted(key))).containsExactly(Integer.toString(key));
+        }
+
+        producer.send(new ProducerRecord<>("bullpen.results.pruned_rows", 0, null, "invalid"))
+                .get();
+        assertThat(IntStream.range(0, 30)
+                        .filter(key -> catchThrowable(() -> executeSql(sql.formatted(key))) != null)
+                        .count())
+                .isBetween(1L, 20L);
+    }
+
+    @Test
+    void savesTheSameParquetFileThroughBothClients() throws Exception {
+        createIndex("exported");
+        appendRows("exported", 0, KEY_COUNT);
+        waitForRows("exported", KEY_COUNT);
+        String copy = "\\copy (SELECT * FROM exported_rows ORDER BY id) TO '%s' WITH (FORMAT parquet)";
+        Path first = cluster.directory().resolve("first.parquet");
+        Path second = cluster.directory().resolve("second.parquet");
+
+        assertThat(cluster.runCommand("sql -c", copy.formatted(first))).contains("COPY " + KEY_COUNT);
+        cluster.startPsql(copy.formatted(second)).awaitResult().assertSuccess();
+        assertThat(first)
+                .hasSameBinaryContentAs(second)
+                .content(StandardCharsets.ISO_8859_1)
+                .startsWith("PAR1")
+                .endsWith("PAR1");
+        CommandResult.runOnCluster(cluster.directory(), "sql -c", "COPY exported_rows TO STDOUT (FORMAT parquet)")
+                .assertFailure("binary");
     }
 
     /** The event loop answers lookups, and a thread the other statements, so the responses could overtake each other. */

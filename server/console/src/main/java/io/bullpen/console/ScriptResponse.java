@@ -119,6 +119,10 @@ final class ScriptResponse implements AutoCloseable {
             case Result.Rows rows -> "SELECT " + writeRows(execution.columns(), rows);
             case Result.Deallocation _ -> "DEALLOCATE";
             case Result.CopyIn _ -> throw createCopyError();
+            case Result.CopyFile copy -> {
+                copy.parts().close();
+                throw createCopyError();
+            }
             case Result.CopyOut copy -> {
                 copy.lines().close();
                 throw createCopyError();

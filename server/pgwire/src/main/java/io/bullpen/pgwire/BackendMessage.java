@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A message to the client. The constants and factories have the names that the protocol gives the messages. */
@@ -82,6 +83,17 @@ interface BackendMessage {
 
     static BackendMessage ofCopyOutResponse(int columnCount) {
         return ofCopyResponse('H', columnCount);
+    }
+
+    static BackendMessage ofBinaryCopyOutResponse(int columnCount) {
+        return of('H', body -> {
+            body.writeByte(1).writeShort(columnCount);
+            IntStream.range(0, columnCount).forEach(_ -> body.writeShort(1));
+        });
+    }
+
+    static BackendMessage ofCopyData(byte[] bytes) {
+        return of('d', body -> body.writeBytes(bytes));
     }
 
     static BackendMessage ofCopyData(String line) {

@@ -63,4 +63,18 @@ final class CopyProtocol {
         channel.write(BackendMessage.COPY_DONE);
         return new Result.Completion("COPY " + lineCount);
     }
+
+    static Result.Completion sendFile(MessageChannel channel, Result.CopyFile copy) throws InterruptedException {
+        channel.write(BackendMessage.ofBinaryCopyOutResponse(copy.columnCount()));
+        for (List<byte[]> parts = copy.parts().readBatch();
+                !parts.isEmpty();
+                parts = copy.parts().readBatch()) {
+            for (byte[] part : parts) {
+                channel.awaitCapacity();
+                channel.write(BackendMessage.ofCopyData(part));
+            }
+        }
+        channel.write(BackendMessage.COPY_DONE);
+        return new Result.Completion("COPY " + copy.rowCount().getAsLong());
+    }
 }

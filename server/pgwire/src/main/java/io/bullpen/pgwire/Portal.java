@@ -98,6 +98,8 @@ final class Portal implements AutoCloseable {
             rows.cursor().close();
         } else if (result instanceof Result.CopyOut copy) {
             copy.lines().close();
+        } else if (result instanceof Result.CopyFile copy) {
+            copy.parts().close();
         }
     }
 
@@ -117,6 +119,7 @@ final class Portal implements AutoCloseable {
             case Result.Completion completion -> complete(completion);
             case Result.CopyIn copy -> complete(CopyProtocol.receiveData(channel, copy));
             case Result.CopyOut copy -> complete(CopyProtocol.sendData(channel, copy));
+            case Result.CopyFile copy -> complete(CopyProtocol.sendFile(channel, copy));
             case Result.Rows rows -> sendRows(channel, rows, rowLimit);
             case Result.Deallocation request -> {
                 deallocator.accept(request);

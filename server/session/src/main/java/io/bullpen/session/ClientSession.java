@@ -188,6 +188,7 @@ final class ClientSession implements SqlSession {
             case Statement.Select _,
                     Statement.Subscribe _,
                     Statement.CopyOut _,
+                    Statement.CopyParquet _,
                     Statement.Show _,
                     Statement.Describe _,
                     Statement.Explain _,
@@ -235,6 +236,8 @@ final class ClientSession implements SqlSession {
             case Statement.ExplainQuery explain -> planning.prepareExplain(explain, access);
             case Statement.CopyOut copy ->
                 CopyOutput.prepareCopy(prepareExecution(copy.source(), batcher), copy.options());
+            case Statement.CopyParquet copy ->
+                reads.getSelects().prepareParquet(prepareExecution(copy.source(), batcher));
             case Statement.SetParameter set ->
                 prepareLocal(set.value() == null ? "RESET" : "SET", () -> settings.setValue(set));
             case Statement.SetTransaction set -> prepareLocal("SET", () -> settings.setValues(set.modes()));

@@ -3,6 +3,7 @@ package io.bullpen.session;
 import io.bullpen.session.value.ResultCursor;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of a {@link Command}. */
@@ -24,6 +25,9 @@ public sealed interface Result {
 
     /** The lines of {@code COPY TO STDOUT}, each with its line terminator. */
     record CopyOut(int columnCount, Optional<String> header, ResultCursor<String> lines) implements Result {}
+
+    /** The parts of a binary file for {@code COPY TO STDOUT}. {@code rowCount} is final after the last one. */
+    record CopyFile(int columnCount, ResultCursor<byte[]> parts, LongSupplier rowCount) implements Result {}
 
     /** A request for the data of {@code COPY FROM STDIN}. Nothing changes unless {@code loader} is called. */
     record CopyIn(int columnCount, Loader loader) implements Result {}

@@ -29,15 +29,21 @@ import io.bullpen.session.read.QueryPreview;
 import io.bullpen.session.read.Replay;
 import io.bullpen.session.read.TimeAnalysis;
 import io.bullpen.session.read.TimeConditions;
+import io.bullpen.session.rows.ParquetFile;
 import io.bullpen.session.rows.ReferenceScan;
 import io.bullpen.session.select.AggregateOrderCheck;
+import io.bullpen.session.select.FramedRows;
+import io.bullpen.session.select.JoinedRows;
 import io.bullpen.session.select.LocalSelect;
 import io.bullpen.session.select.OrderedRows;
+import io.bullpen.session.select.PlanOpener;
+import io.bullpen.session.select.UnitedRows;
 import io.bullpen.session.status.StatusViews;
 import io.bullpen.session.value.MemoryCharge;
 import io.bullpen.session.value.ReadBudget;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.sql.BoundedQuery;
+import io.bullpen.sql.ComputedRows;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.binder.QueryTranslator;
@@ -100,15 +106,16 @@ final class SelectCommands {
                 .forEach(relations::add);
         BoundedQuery query =
                 QueryTranslator.translateSelect(sql, relations, definitions, clock.instant(), access::checkRead);
-        StreamTable source = query.plan().findStream();
-        boolean needsLeader =
-                source.timeColumnIndex() >= 0 || query.streamInput() != null || StatusViews.RELATIONS.contains(source);
+        boolean needsLeader = query.inputs().values().stream().anyMatch(ComputedRows.Range.class::isInstance)
+                || query.listPlans().stream()
+                        .map(LogicalPlan::findStream)
+                        .anyMatch(source -> source.timeColumnIndex() >= 0 || StatusViews.RELATIONS.contains(source));
         if (needsLeader && !control.isLeader()) {
             throw StandbyReads.createError();
         }
-        if (query.streamInput() != null) {
-            checkStreamInput(query, query.streamInput());
-        }
+        query.listPlans()
+                .forEach(plan -> checkComputedInput(
+                        catalog, plan, query.inputs().get(plan.findStream().name())));
         return new Execution(query.columns(), () -> new Result.Rows(openRows(access, query)));
     }
 
@@ -119,6 +126,18 @@ final class SelectCommands {
             reservation.accept(REFERENCE_ROUNDING_BYTES
                     + rows.stream().mapToLong(MemoryCharge::estimateBytes).sum());
             return ResultCursor.of(rows);
+        });
+    }
+
+    Execution prepareParquet(Execution source) {
+        return Execution.withoutRows(() -> {
+            ParquetFile file = new ParquetFile(source.columns());
+            return new Result.CopyFile(
+                    source.columns().size(),
+                    budget.openCursor(
+                            ParquetFile.estimateMebibytes(source.columns()),
+                            () -> file.encodeRows(((Result.Rows) source.action().execute()).cursor())),
+                    file::getRowCount);
         });
     }
 
@@ -166,45 +185,57 @@ final class SelectCommands {
     private ResultCursor<List<@Nullable Object>> openRows(ReadAccess access, BoundedQuery query)
             throws InterruptedException {
         Catalog catalog = access.getCatalog();
-        if (query.streamInput() != null) {
-            return openRangeAggregation(catalog, query, query.streamInput());
-        }
         StreamTable source = query.plan().findStream();
         if (source.timeColumnIndex() >= 0) {
             return openPreview(catalog, query);
         }
-        QueryEntry entry = CatalogLookup.findQuery(catalog, source.name()).orElse(null);
-        if (entry != null
-                && !catalog.references().containsKey(source.name())
-                && AggregateOrderCheck.dependsOnOrder(query.plan())) {
-            AggregateOrderCheck.requireOrderedGroups(query.plan(), CommittedRows.listDefinitions(log, catalog, entry));
-        }
-        IndexInputs indexInputs = new IndexInputs(indexes, catalog, query.plan());
-        IndexEntry index = catalog.indexes().get(source.name());
-        long joinedBytes = estimateJoinedBytes(catalog, query.plan());
-        int mebibytes = query.order().isEmpty() ? TOPIC_READER_MEBIBYTES : SORT_MEBIBYTES;
-        if (LocalSelect.needsOperators(query)) {
-            mebibytes = QueryPreview.MAX_MEBIBYTES + (int) (joinedBytes >> 20);
-        } else if (CatalogLookup.findQuery(catalog, source.name()).isEmpty()) {
-            mebibytes = 0;
+        int mebibytes = 0;
+        if (CatalogLookup.findQuery(catalog, source.name()).isPresent()) {
+            mebibytes = query.order().isEmpty() ? TOPIC_READER_MEBIBYTES : SORT_MEBIBYTES;
         }
         // The cursors of a reference table keep its storage in memory after a reload has removed it from the catalog.
         ReferenceEntry scanned = catalog.references().get(source.name());
         Object shared = scanned == null ? source : scanned.getNewestVersion().getStorageId();
         int sharedMebibytes = scanned == null ? 0 : (int) (scanned.getUsedBytes() >> 20);
         return budget.openSharingCursor(shared, sharedMebibytes, mebibytes, reservation -> {
-            reservation.accept(joinedBytes);
             // A cursor or portal retains the last batch.
             MemoryCharge batchMemory = new MemoryCharge(Integer.MAX_VALUE, "the rows of one batch", reservation);
-            LocalSelect select = new LocalSelect(query, indexInputs.copyJoinedIndexes(reservation));
-            ResultCursor<List<@Nullable Object>> input =
-                    index == null ? openStoredRows(access, query.plan(), reservation) : indexInputs.openScan(index);
-            return select.transformRows(input, reservation).mapBatches(batch -> {
-                batchMemory.setBytes(
-                        batch.stream().mapToLong(MemoryCharge::estimateBytes).sum());
-                return batch;
-            });
+            return new OrderedRows(query, openPlan(access, query.plan(), query.inputs(), reservation), reservation)
+                    .mapBatches(batch -> {
+                        batchMemory.setBytes(batch.stream()
+                                .mapToLong(MemoryCharge::estimateBytes)
+                                .sum());
+                        return batch;
+                    });
         });
+    }
+
+    /** Opens a {@code plan} over stored rows, and the {@code inputs} that it reads. */
+    private ResultCursor<List<@Nullable Object>> openPlan(
+            ReadAccess access, LogicalPlan plan, Map<String, ComputedRows> inputs, LongConsumer reservation)
+            throws InterruptedException {
+        Catalog catalog = access.getCatalog();
+        reservation.accept(estimateJoinedBytes(catalog, plan)
+                + (plan.listReferenceTables().isEmpty() ? 0 : (long) QueryPreview.MAX_MEBIBYTES << 20));
+        IndexInputs indexInputs = new IndexInputs(indexes, catalog, plan);
+        LocalSelect select = new LocalSelect(plan, indexInputs.copyJoinedIndexes(reservation));
+        IndexEntry index = catalog.indexes().get(plan.findStream().name());
+        PlanOpener opener = input -> openPlan(access, input, inputs, reservation);
+        ResultCursor<List<@Nullable Object>> rows = switch (inputs.get(
+                plan.findStream().name())) {
+            case null -> index == null ? openStoredRows(access, plan, reservation) : indexInputs.openScan(index);
+            case ComputedRows.Range range ->
+                openRange(
+                        catalog,
+                        range.plan(),
+                        () -> createReplay(1).openAllRows(range.plan().root()));
+            case ComputedRows.Sorted(BoundedQuery query) ->
+                new OrderedRows(query, opener.openPlan(query.plan()), reservation);
+            case ComputedRows.Union union -> new UnitedRows(union, opener);
+            case ComputedRows.Join join -> new JoinedRows(join, opener, reservation);
+            case ComputedRows.Frames frames -> new FramedRows(frames, opener, reservation);
+        };
+        return select.transformRows(rows, reservation);
     }
 
     /** A reader keeps the reference tables that it joins in memory, also after a reload. */
@@ -235,6 +266,9 @@ final class SelectCommands {
             return openReferenceRows(reference, LocalSelect.findScanFilter(plan), reservation);
         }
         Optional<QueryEntry> entry = CatalogLookup.findQuery(catalog, name);
+        if (entry.isPresent() && AggregateOrderCheck.dependsOnOrder(plan)) {
+            AggregateOrderCheck.requireOrderedGroups(plan, CommittedRows.listDefinitions(log, catalog, entry.get()));
+        }
         return entry.isPresent()
                 ? CommittedRows.openSnapshot(log, control, entry.get(), LocalSelect.findScanFilter(plan))
                 : ResultCursor.of(new StatusViews(access, control.getStatus())
@@ -276,34 +310,29 @@ final class SelectCommands {
         }
     }
 
-    /** A preview is no input for an aggregation, whose result would look complete. */
-    private static void checkStreamInput(BoundedQuery query, LogicalPlan input) {
-        if (!TimeAnalysis.hasTimeBound(input)) {
-            TimeConditions.refusePreview(input);
-            throw new QueryException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "on a stream, DISTINCT would need unbounded state, and an aggregation needs a window; bound the event time in WHERE, add OVER (...), or select from TUMBLE(TABLE t, DESCRIPTOR(time_column), INTERVAL '1' SECOND) and GROUP BY window_start, window_end");
+    /** Checks the {@code input} that {@code plan} scans. A preview is no such input, because the result would look complete. */
+    private static void checkComputedInput(Catalog catalog, LogicalPlan plan, @Nullable ComputedRows input) {
+        boolean isOrdered = input == null || input instanceof ComputedRows.Sorted;
+        if (input instanceof ComputedRows.Range(LogicalPlan range, String unboundedMessage)) {
+            if (!TimeAnalysis.hasTimeBound(range)) {
+                TimeConditions.refusePreview(range);
+                throw new QueryException(SqlState.FEATURE_NOT_SUPPORTED, unboundedMessage);
+            }
+            refuseJoinedIndexes(catalog, range);
+            isOrdered = range.listNodes().stream()
+                    .allMatch(node -> node.getInputRequirements().isEmpty());
         }
-        if (AggregateOrderCheck.dependsOnOrder(query.plan())
-                && input.listNodes().stream()
-                        .anyMatch(node -> !node.getInputRequirements().isEmpty())) {
+        if (!isOrdered && AggregateOrderCheck.dependsOnOrder(plan)) {
             throw new QueryException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "the results of windows, frames and joins are ordered only within a key, and an aggregate depends on their order; use ARG_MAX or ARG_MIN with a time");
         }
     }
 
-    private ResultCursor<List<@Nullable Object>> openRangeAggregation(
-            Catalog catalog, BoundedQuery query, LogicalPlan input) throws InterruptedException {
-        refuseJoinedIndexes(catalog, input);
-        return budget.openGrowingCursor(QueryPreview.MAX_MEBIBYTES, reservation -> {
-            reservation.accept(((long) QueryPreview.MAX_MEBIBYTES << 20)
-                    + estimateJoinedBytes(catalog, input)
-                    + estimateJoinedBytes(catalog, query.plan()));
-            LocalSelect select = new LocalSelect(
-                    query, new IndexInputs(indexes, catalog, query.plan()).copyJoinedIndexes(reservation));
-            return select.transformRows(createReplay(1).openAllRows(input.root()), reservation);
-        });
+    private <T> ResultCursor<T> openRange(Catalog catalog, LogicalPlan range, ReadBudget.CursorFactory<T> factory)
+            throws InterruptedException {
+        return budget.openCursor(
+                QueryPreview.MAX_MEBIBYTES + (int) (estimateJoinedBytes(catalog, range) >> 20), factory);
     }
 
     /** The operators may use all of their memory, so the rows of a sort come on top of it. */

@@ -18,6 +18,7 @@ final class StandbyReads {
             case Statement.Select _,
                     Statement.Subscribe _,
                     Statement.CopyOut _,
+                    Statement.CopyParquet _,
                     Statement.DeclareCursor _,
                     Statement.Fetch _,
                     Statement.CloseCursor _,

@@ -51,6 +51,7 @@ final class StatementParameters {
             }
             case Statement.DeclareCursor declare -> bindStatement(declare.source());
             case Statement.CopyOut copy -> bindStatement(copy.source());
+            case Statement.CopyParquet copy -> bindStatement(copy.source());
             case Statement.Subscribe subscribe -> {
                 access.checkRead(subscribe.query());
                 bindFilter(

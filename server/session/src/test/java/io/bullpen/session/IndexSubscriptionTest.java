@@ -181,6 +181,29 @@ class IndexSubscriptionTest extends IndexFixture {
                 .containsExactly(Integer.toString(15_000 - expected.size()));
     }
 
+    /** Each transaction has 3 s of rows in descending order, with the marker of its predecessor in its middle. The last record is invalid. */
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 4000, 5000})
+    void seeksBothBoundsAcrossDelayedMarkers(int boundMillis) throws InterruptedException {
+        execute("CREATE QUERY times WITH ('partitions' = 1) AS SELECT ts FROM trades");
+        LogPartition partition = new LogPartition("bullpen.results.times", 0);
+        for (int index = 0; index < 30_000; index++) {
+            int millis = index / 3000 * 3000 + 2999 - index % 3000;
+            appendValue(partition.topic(), 0, "{\"ts\":\"%s\"}".formatted(Instant.EPOCH.plusNanos(toNanos(millis))));
+            if (index % 1500 == 1499) {
+                changeLog(() -> {
+                    topics.appendTransaction(partition, ByteSlice.ofUtf8("{}"), 1, false);
+                    simulator.runFor(10);
+                });
+            }
+        }
+        String sql = "SELECT COUNT(*) FROM times WHERE ts %s '" + ValueText.formatTimestamp(toNanos(boundMillis)) + "'";
+
+        assertThat(queryRows(sql.formatted(">="))).containsExactly(Integer.toString(30_000 - boundMillis));
+        appendValue(partition.topic(), 0, "invalid");
+        assertThat(queryRows(sql.formatted("<"))).containsExactly(Integer.toString(boundMillis));
+    }
+
     /** The first record cannot be decoded, so a statement that reads it fails. */
     @Test
     void skipsTheResultsBeforeALowerTimeBound() throws InterruptedException {

@@ -68,7 +68,8 @@ class ReadStatementsTest extends SessionFixture {
         assertThat(queryRows("SELECT MAX(c) FROM (SELECT COUNT(*) AS c FROM q GROUP BY n % 7)"))
                 .containsExactly("429");
         assertThat(queryRows("SELECT 1 FROM q HAVING COUNT(*) > 1")).containsExactly("1");
-        assertFails("SELECT n, COUNT(*) OVER (ORDER BY n) FROM q", SqlState.FEATURE_NOT_SUPPORTED, "no event time");
+        assertThat(queryRows("SELECT n, COUNT(*) OVER (ORDER BY n) FROM q ORDER BY n DESC LIMIT 1"))
+                .containsExactly("2999|3000");
         assertFails("SELECT n, COUNT(*) FROM q", SqlState.GROUPING_ERROR, "\"n\" is not grouped");
         assertThatThrownBy(() -> queryRows("SELECT SUM(1 / n) FROM q")).hasMessageContaining("division by zero");
     }

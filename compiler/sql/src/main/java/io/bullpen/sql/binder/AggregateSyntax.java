@@ -36,7 +36,7 @@ record AggregateSyntax(
         @Nullable SqlNode filter,
         @Nullable SqlKind nullTreatment,
         @Nullable SqlNodeList withinGroup) {
-    private static final Set<String> OVER_ONLY_NAMES = Set.of("LAG", "EMA", "ROW_NUMBER", "RANK", "DENSE_RANK");
+    static final Set<String> OVER_ONLY_NAMES = Set.of("LAG", "EMA", "ROW_NUMBER", "RANK", "DENSE_RANK");
     private static final Set<SqlKind> MODIFIERS =
             Set.of(SqlKind.FILTER, SqlKind.IGNORE_NULLS, SqlKind.RESPECT_NULLS, SqlKind.WITHIN_GROUP);
 

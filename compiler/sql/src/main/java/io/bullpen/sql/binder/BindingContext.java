@@ -37,7 +37,7 @@ final class BindingContext {
     private static final int MAX_SCAN_COUNT = 64;
 
     private final DefinitionExpander expander;
-    private final StreamInputs streamInputs = new StreamInputs();
+    private final ComputedTables computedTables = new ComputedTables();
     private final Map<String, Boolean> nullabilityByColumn = new HashMap<>();
 
     /** Bounds that a window table function exposes, which have no value until GROUP BY replaces them. */
@@ -54,6 +54,9 @@ final class BindingContext {
     /** The expression of each select item in its latest binding. */
     private final IdentityHashMap<SqlNode, Expression> expressionsBySelectItem = new IdentityHashMap<>();
 
+    /** The column of each scalar subquery in its latest binding. */
+    private final IdentityHashMap<SqlNode, Expression> valuesBySubquery = new IdentityHashMap<>();
+
     private final @Nullable Instant statementTime;
     private int generatedNameCount;
     private int scanCount;
@@ -63,8 +66,15 @@ final class BindingContext {
         this.statementTime = statementTime;
     }
 
-    StreamInputs getStreamInputs() {
-        return streamInputs;
+    ComputedTables getComputedTables() {
+        return computedTables;
+    }
+
+    /** Returns true if {@code relation} can become stored rows, which allow SQL that a standing query or a view cannot have. */
+    boolean canStoreRows(Relation relation) {
+        return statementTime != null
+                && !expander.isExpanding()
+                && (relation.window() == null || relation.window().grouped());
     }
 
     DefinitionExpander getExpander() {
@@ -84,6 +94,15 @@ final class BindingContext {
         return body instanceof SqlSelect select
                 ? distinctOnClauses.computeIfAbsent(select, _ -> DistinctOn.extractClause(select, order))
                 : null;
+    }
+
+    void recordSubquery(SqlNode subquery, Expression value) {
+        valuesBySubquery.put(subquery, value);
+    }
+
+    @Nullable
+    Expression findSubqueryValue(SqlNode subquery) {
+        return valuesBySubquery.get(subquery);
     }
 
     void markSortTerm(SqlNode term) {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.calcite.sql.SqlCall;
@@ -179,7 +180,9 @@ final class ExpressionBinder {
             case CASE -> bindCase((SqlCase) call);
             case CAST -> bindCast(call);
             case TRIM -> bindTrim(call);
-            case SELECT, WITH, ORDER_BY, SCALAR_QUERY, EXISTS, SOME, ALL -> throw createSubqueryError(call);
+            case SELECT, WITH, ORDER_BY, UNION ->
+                Optional.ofNullable(context.findSubqueryValue(call)).orElseThrow(() -> createSubqueryError(call));
+            case SCALAR_QUERY, EXISTS, SOME, ALL -> throw createSubqueryError(call);
             case ITEM, DOT ->
                 throw context.createUnsupportedError(
                         call,

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -46,7 +47,7 @@ final class OrderByBinder {
      *
      * @param queryBinder binds the query with its current select list
      */
-    boolean selectMissingTerms(Runnable queryBinder) {
+    boolean selectMissingTerms(Supplier<LogicalPlan> queryBinder) {
         if (!(query instanceof SqlSelect select) || select.isDistinct()) {
             return false;
         }
@@ -58,15 +59,24 @@ final class OrderByBinder {
         return !missingTerms.isEmpty();
     }
 
+    /** Restores the select list, because each use of a common table expression binds it again. */
+    void removeMissingTerms() {
+        if (query instanceof SqlSelect select) {
+            SqlNodeList items = select.getSelectList();
+            select.setSelectList(
+                    new SqlNodeList(items.subList(0, items.size() - missingTerms.size()), items.getParserPosition()));
+        }
+    }
+
     /** As in PostgreSQL, a name within an expression means an input column before it means an alias. */
-    private static boolean needsShadowedColumn(SqlSelect select, SqlNode term, Runnable queryBinder) {
+    private static boolean needsShadowedColumn(SqlSelect select, SqlNode term, Supplier<LogicalPlan> queryBinder) {
         SqlNodeList items = select.getSelectList();
         if (!(term instanceof SqlCall) || !containsAlias(term, items)) {
             return false;
         }
         appendItems(select, List.of(term));
         try {
-            queryBinder.run();
+            var _ = queryBinder.get();
             return true;
         } catch (QueryException _) {
             return false;

@@ -1,5 +1,7 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.functions.aggregate.Aggregates;
@@ -14,6 +16,7 @@ import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.OverNode;
+import io.bullpen.sql.FrameCall;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +43,7 @@ final class OverBinder {
     private final Relation input;
     private final Function<SqlNode, Expression> binder;
     private final List<SqlNode> definitions;
+    private final StoredFrames storedFrames;
 
     /** By partition key, the named call for each distinct unnamed one. */
     private final Map<List<Expression>, Map<OverCall, OverCall>> callsByKey = new LinkedHashMap<>();
@@ -53,8 +57,10 @@ final class OverBinder {
         this.input = input;
         this.binder = binder;
         this.definitions = definitions;
+        storedFrames = new StoredFrames(context);
     }
 
+    /** In a SELECT that runs once, a call that a stream cannot have is computed from stored rows. */
     Expression bindOverCall(SqlCall over) {
         AggregateSyntax syntax = AggregateSyntax.of(over.operand(0));
         validateModifiers(syntax);
@@ -63,6 +69,22 @@ final class OverBinder {
                 .map(this::bindPartitionTerm)
                 .distinct()
                 .toList();
+        try {
+            return bindStreamingCall(over, syntax, window, keys);
+        } catch (QueryException refusal) {
+            boolean needsAllRows = refusal.getState() == SqlState.FEATURE_NOT_SUPPORTED
+                    || syntax.getName().equals("LEAD")
+                    || RelativeRanks.NAMES.contains(syntax.getName());
+            if (!needsAllRows || !context.canStoreRows(input) || keys.stream().anyMatch(OverBinder::isSessionGap)) {
+                throw refusal;
+            }
+            storedFrames.setRefusal(refusal);
+            return bindStoredCall(syntax, window, keys);
+        }
+    }
+
+    private Expression bindStreamingCall(
+            SqlCall over, AggregateSyntax syntax, WindowSpecification window, List<Expression> keys) {
         WindowColumns columns = input.window();
         if (columns != null
                 && keys.stream().anyMatch(columns::identifiesWindow)
@@ -76,20 +98,70 @@ final class OverBinder {
         Frame frame = columns != null && columns.isStart(time)
                 ? window.bindFrame(context).measureBetweenStarts(columns.window())
                 : window.bindFrame(context);
-        return switch (syntax.getName()) {
+        return bindFunction(syntax, syntax.getName(), frame, call -> addCall(keys, call));
+    }
+
+    private Expression bindStoredCall(AggregateSyntax syntax, WindowSpecification window, List<Expression> keys) {
+        var order = new FrameCall.Order(
+                keys,
+                window.orderBy().stream()
+                        .map(term -> SqlNodes.bindSortKey(term, binder))
+                        .toList());
+        FrameCall.Bounds bounds = window.bindBounds(context, order.sortKeys());
+        String name = syntax.getName();
+        if (RelativeRanks.NAMES.contains(name)) {
+            var partition = new FrameCall.Bounds(
+                    Frame.Unit.ROWS, FrameCall.Bounds.UNBOUNDED_PRECEDING, FrameCall.Bounds.UNBOUNDED_FOLLOWING);
+            return RelativeRanks.buildCall(
+                    syntax.bindArguments(binder),
+                    order.sortKeys(),
+                    countRows(
+                            call -> storedFrames.addCall(call, order, partition, /* reversed= */ false),
+                            ALL_PRECEDING_ROWS),
+                    (function, sortKeys) ->
+                            bindStoredSequence(syntax, function.name(), new FrameCall.Order(keys, sortKeys), bounds));
+        }
+        return name.equals("LEAD") || AggregateSyntax.OVER_ONLY_NAMES.contains(name)
+                ? bindStoredSequence(syntax, name, order, bounds)
+                : bindFunction(
+                        syntax,
+                        name,
+                        ALL_PRECEDING_ROWS,
+                        call -> storedFrames.addCall(call, order, bounds, /* reversed= */ false));
+    }
+
+    /** Binds the function {@code name}, which depends on the position of the row in {@code order}. */
+    private Expression bindStoredSequence(
+            AggregateSyntax syntax, String name, FrameCall.Order order, FrameCall.Bounds bounds) {
+        boolean reversed = name.equals("LEAD");
+        return bindFunction(
+                syntax,
+                reversed ? "LAG" : name,
+                new Frame(Frame.Unit.ROWS, -bounds.start()),
+                call -> storedFrames.addCall(
+                        call,
+                        order,
+                        new FrameCall.Bounds(Frame.Unit.ROWS, -call.frame().preceding(), 0),
+                        reversed));
+    }
+
+    /** {@code registrar} adds an unnamed call to the plan, and returns its column. */
+    private Expression bindFunction(
+            AggregateSyntax syntax, String name, Frame frame, Function<OverCall, Expression> registrar) {
+        return switch (name) {
             case "ROW_NUMBER" ->
                 countRows(
-                        keys,
+                        registrar,
                         frame.unit() == Frame.Unit.RANGE && frame.preceding() != Frame.UNBOUNDED
                                 ? frame.withoutLaterPeers()
                                 : ALL_PRECEDING_ROWS);
-            case "RANK" -> addTimeRank(AggregateFunction.RANK, keys);
-            case "DENSE_RANK" -> addTimeRank(AggregateFunction.DENSE_RANK, keys);
-            case "LAG" -> bindLag(syntax, keys);
-            case "EMA" -> bindEma(syntax, keys, frame);
+            case "RANK" -> addTimeRank(AggregateFunction.RANK, registrar);
+            case "DENSE_RANK" -> addTimeRank(AggregateFunction.DENSE_RANK, registrar);
+            case "LAG" -> bindLag(syntax, registrar);
+            case "EMA" -> bindEma(syntax, registrar, frame);
             default ->
                 syntax.bindAggregate(
-                        binder, call -> addCall(keys, new OverCall(applyNullTreatment(syntax, call), frame, 0)));
+                        binder, call -> registrar.apply(new OverCall(applyNullTreatment(syntax, call), frame, 0)));
         };
     }
 
@@ -125,7 +197,7 @@ final class OverBinder {
 
     private void validateModifiers(AggregateSyntax syntax) {
         String name = syntax.getName();
-        boolean selectsRow = Set.of("FIRST_VALUE", "LAST_VALUE", "LAG").contains(name);
+        boolean selectsRow = Set.of("FIRST_VALUE", "LAST_VALUE", "LAG", "LEAD").contains(name);
         boolean keepsNulls = RankFunction.hasName(name)
                 || RelativeRanks.NAMES.contains(name)
                 || (selectsRow && !syntax.ignoresNulls());
@@ -211,7 +283,7 @@ final class OverBinder {
                 keys, new OverCall(new AggregateCall("", AggregateFunction.COUNT, argument, SqlType.BIGINT), PEERS, 0));
     }
 
-    private Expression bindLag(AggregateSyntax syntax, List<Expression> keys) {
+    private Expression bindLag(AggregateSyntax syntax, Function<OverCall, Expression> registrar) {
         Arguments arguments = syntax.bindArguments(binder).requireCount(1, 3);
         int maxDistance = syntax.ignoresNulls() ? Aggregates.MAX_NON_NULL_DISTANCE : WindowSpecification.MAX_FRAME_ROWS;
         int distance = arguments.hasValue(1) ? arguments.getIntConstant(1, 0, maxDistance) : 1;
@@ -219,22 +291,22 @@ final class OverBinder {
         if (syntax.ignoresNulls() && distance > 0) {
             var call = new AggregateCall(
                     "", AggregateFunction.LAG_NON_NULL, value, Literals.ofInt(distance), value.type());
-            Expression lag = addCall(keys, new OverCall(call, ALL_PRECEDING_ROWS, 0));
+            Expression lag = registrar.apply(new OverCall(call, ALL_PRECEDING_ROWS, 0));
             return arguments.hasValue(2) ? Conditions.buildCoalesce(List.of(lag, arguments.getValue(2))) : lag;
         }
         Frame frame = new Frame(Frame.Unit.ROWS, distance);
-        Expression lag = addCall(
-                keys, new OverCall(new AggregateCall("", AggregateFunction.LAG, value, value.type()), frame, 0));
+        Expression lag = registrar.apply(
+                new OverCall(new AggregateCall("", AggregateFunction.LAG, value, value.type()), frame, 0));
         if (!arguments.hasValue(2)) {
             return lag;
         }
         // The default replaces a missing row, but not a NULL in an existing one.
-        Expression rowExists =
-                Conditions.buildComparison(ScalarFunction.GREATER, countRows(keys, frame), Literals.ofInt(distance));
+        Expression rowExists = Conditions.buildComparison(
+                ScalarFunction.GREATER, countRows(registrar, frame), Literals.ofInt(distance));
         return Conditions.buildCase(List.of(rowExists), List.of(lag, arguments.getValue(2)));
     }
 
-    private Expression bindEma(AggregateSyntax syntax, List<Expression> keys, Frame frame) {
+    private Expression bindEma(AggregateSyntax syntax, Function<OverCall, Expression> registrar, Frame frame) {
         Arguments arguments = syntax.bindArguments(binder).requireCount(2);
         double alpha = Double.parseDouble(arguments.getConstant(1, SqlType.DOUBLE));
         if (alpha <= 0 || alpha > 1) {
@@ -247,24 +319,18 @@ final class OverBinder {
             throw context.createUnsupportedError(syntax.call(), "EMA covers all preceding rows; remove the frame");
         }
         Expression value = syntax.applyFilter(arguments.getDouble(0), binder);
-        return addCall(
-                keys,
-                new OverCall(
-                        new AggregateCall("", AggregateFunction.EMA, value, SqlType.DOUBLE),
-                        ALL_PRECEDING_ROWS,
-                        alpha));
+        return registrar.apply(new OverCall(
+                new AggregateCall("", AggregateFunction.EMA, value, SqlType.DOUBLE), ALL_PRECEDING_ROWS, alpha));
     }
 
-    private Expression addTimeRank(AggregateFunction function, List<Expression> keys) {
-        return addCall(
-                keys,
-                new OverCall(
-                        new AggregateCall("", function, input.eventTime(), SqlType.BIGINT), ALL_PRECEDING_ROWS, 0));
+    private Expression addTimeRank(AggregateFunction function, Function<OverCall, Expression> registrar) {
+        return registrar.apply(new OverCall(
+                new AggregateCall("", function, input.eventTime(), SqlType.BIGINT), ALL_PRECEDING_ROWS, 0));
     }
 
-    private Expression countRows(List<Expression> keys, Frame frame) {
-        return addCall(
-                keys, new OverCall(new AggregateCall("", AggregateFunction.COUNT, null, SqlType.BIGINT), frame, 0));
+    private Expression countRows(Function<OverCall, Expression> registrar, Frame frame) {
+        return registrar.apply(
+                new OverCall(new AggregateCall("", AggregateFunction.COUNT, null, SqlType.BIGINT), frame, 0));
     }
 
     private Expression addCall(List<Expression> keys, OverCall unnamed) {
@@ -292,7 +358,7 @@ final class OverBinder {
                     List.copyOf(entry.getValue().values()),
                     gapNanos);
         }
-        return appendRankings(relation.withNode(node));
+        return storedFrames.appendTable(appendRankings(relation.withNode(node)));
     }
 
     /**

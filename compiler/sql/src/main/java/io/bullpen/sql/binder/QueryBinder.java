@@ -2,22 +2,18 @@ package io.bullpen.sql.binder;
 
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalPlan;
-import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.Table;
 import io.bullpen.sql.BoundedQuery;
 import io.bullpen.sql.SqlText;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlOrderBy;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and binds one query or expression. */
@@ -49,32 +45,19 @@ final class QueryBinder {
             throw context.createUnsupportedError(
                     query, "a standing query must read a stream; name a table with a WATERMARK first in FROM");
         }
-        return buildPlan(relation);
+        return relation.buildPlan(context);
     }
 
     LogicalPlan bindView(Collection<? extends Table> tables) {
-        return buildPlan(bindRelation(syntax.parseQuery(), tables));
+        return bindRelation(syntax.parseQuery(), tables).buildPlan(context);
     }
 
     BoundedQuery bindBoundedQuery(Collection<? extends Table> tables) {
-        SqlNode query = syntax.parseQuery();
-        if (!(query instanceof SqlOrderBy ordered)) {
-            LogicalPlan plan = buildPlan(bindRelation(query, tables));
-            return context.getStreamInputs().createQuery(plan, plan.columns(), List.of(), 0, null);
-        }
-        var _ = context.resolveDistinctOn(ordered.query, ordered.orderList);
-        LogicalPlan visible = buildPlan(bindRelation(ordered.query, tables));
-        OrderByBinder orderBinder = new OrderByBinder(context, ordered, visible);
-        LogicalPlan plan = orderBinder.selectMissingTerms(() -> bindRelation(ordered.query, tables))
-                ? buildPlan(bindRelation(ordered.query, tables))
-                : visible;
-        return context.getStreamInputs()
-                .createQuery(
-                        plan,
-                        visible.columns(),
-                        orderBinder.bindSortKeys(plan),
-                        ordered.offset == null ? 0 : bindRowCount(ordered.offset),
-                        ordered.fetch == null ? null : bindRowCount(ordered.fetch));
+        return context.getComputedTables()
+                .resolveStatement(SortedQueries.bindQuery(
+                        context,
+                        syntax.parseQuery(),
+                        query -> bindRelation(query, tables).buildPlan(context)));
     }
 
     Expression bindExpression(String table, List<Column> columns, UnaryOperator<Expression> converter) {
@@ -98,21 +81,5 @@ final class QueryBinder {
         Relation relation = new RelationBinder(context, tables).bindRelation(query, 0);
         WindowTableBinder.requireGrouped(context, query, relation);
         return relation;
-    }
-
-    private LogicalPlan buildPlan(Relation relation) {
-
-        List<NamedExpression> expressions = new ArrayList<>();
-        List<Column> columns = new ArrayList<>();
-        relation.scope().assignUniqueNames().forEach((name, expression) -> {
-            expressions.add(new NamedExpression(name, expression));
-            columns.add(new Column(name, expression.type(), context.isNullable(expression)));
-        });
-        return new LogicalPlan(new ProjectNode(relation.node(), List.copyOf(expressions)), List.copyOf(columns));
-    }
-
-    private long bindRowCount(SqlNode node) {
-        return new ExpressionBinder(context, NameScope.EMPTY)
-                .bindExpression(node, value -> Literals.requireInteger(value, "the row count", 0, Long.MAX_VALUE));
     }
 }

@@ -1,16 +1,21 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.RowTopNNode;
 import io.bullpen.plan.logical.WindowTopNNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +34,16 @@ record Relation(
         @Nullable WindowColumns window) {
     boolean isStored() {
         return eventTime == null;
+    }
+
+    LogicalPlan buildPlan(BindingContext context) {
+        List<NamedExpression> expressions = new ArrayList<>();
+        List<Column> columns = new ArrayList<>();
+        scope.assignUniqueNames().forEach((name, expression) -> {
+            expressions.add(new NamedExpression(name, expression));
+            columns.add(new Column(name, expression.type(), context.isNullable(expression)));
+        });
+        return new LogicalPlan(new ProjectNode(node, List.copyOf(expressions)), List.copyOf(columns));
     }
 
     Relation withNode(LogicalNode newNode) {

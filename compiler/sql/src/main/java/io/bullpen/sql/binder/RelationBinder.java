@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
@@ -96,6 +97,9 @@ final class RelationBinder {
                     && ordered.offset == null
                     && context.resolveDistinctOn(ordered.query, ordered.orderList) != null ->
                 bindRelation(ordered.query, depth + 1);
+            case SqlOrderBy ordered
+            when context.getStatementTime() != null && !context.getExpander().isExpanding() ->
+                SortedQueries.bindSubquery(context, ordered, query -> bindRelation(query, depth + 1));
             case SqlOrderBy ordered ->
                 throw context.createUnsupportedError(
                         ordered.orderList.isEmpty()
@@ -113,7 +117,27 @@ final class RelationBinder {
         Relation input = from == null
                 ? buildScan(BoundedQuery.describeStoredRows(BoundedQuery.NO_TABLE, List.of()))
                 : bindRelation(from, select.getWhere(), depth);
-        return context.locateErrors(select, () -> new SelectBinder(context, select, input).bindSelect());
+        Relation joined = joinSubqueries(select.getWhere(), input, depth);
+        return context.locateErrors(select, () -> new SelectBinder(context, select, joined).bindSelect());
+    }
+
+    /** Makes the value of each scalar subquery in {@code where} a column of {@code input}. A subquery cannot name the outer columns. */
+    private Relation joinSubqueries(@Nullable SqlNode where, Relation input, int depth) {
+        Relation joined = input;
+        List<SqlNode> subqueries = context.canStoreRows(input) ? SqlNodes.listScalarSubqueries(where) : List.of();
+        for (SqlNode subquery : subqueries) {
+            Relation outer = joined;
+            Relation rows = bindRelation(subquery, depth);
+            WindowTableBinder.requireGrouped(context, subquery, rows);
+            joined = context.locateErrors(subquery, () -> StoredJoinBinder.joinScalar(context, outer, rows));
+        }
+        List<NameScope.Field> fields = joined.scope().fields();
+        for (int index = 0; index < subqueries.size(); index++) {
+            context.recordSubquery(
+                    subqueries.get(index),
+                    fields.get(fields.size() - subqueries.size() + index).expression());
+        }
+        return joined;
     }
 
     private Relation bindWith(SqlWith with, int depth) {
@@ -215,6 +239,38 @@ final class RelationBinder {
 
     private Relation bindJoin(SqlJoin join, @Nullable SqlNode where, int depth) {
         Relation input = bindRelation(join.getLeft(), where, depth);
+        // Binding the right input once, also if that fails, keeps nested joins from taking exponential time.
+        List<Relation> boundRight = new ArrayList<>();
+        List<QueryException> rightErrors = new ArrayList<>();
+        Supplier<Relation> rightBinder = () -> {
+            try {
+                if (boundRight.isEmpty()) {
+                    boundRight.add(bindRelation(join.getRight(), depth));
+                }
+                return boundRight.getFirst();
+            } catch (QueryException error) {
+                rightErrors.add(error);
+                throw error;
+            }
+        };
+        try {
+            return bindStreamingJoin(join, input, rightBinder, where);
+        } catch (QueryException refusal) {
+            SqlKind rightKind = SqlNodes.unwrapCall(join.getRight(), SqlKind.AS).getKind();
+            if (refusal.getState() != SqlState.FEATURE_NOT_SUPPORTED
+                    || !rightErrors.isEmpty()
+                    || !context.canStoreRows(input)
+                    || rightKind == SqlKind.UNNEST
+                    || rightKind == SqlKind.SNAPSHOT) {
+                throw refusal;
+            }
+            return StoredJoinBinder.bindJoin(context, join, input, rightBinder.get(), refusal);
+        }
+    }
+
+    /** Binds the joins that a standing query can have. */
+    private Relation bindStreamingJoin(
+            SqlJoin join, Relation input, Supplier<Relation> rightBinder, @Nullable SqlNode where) {
         SqlNode right = SqlNodes.unwrapCall(join.getRight(), SqlKind.AS);
         if (right.getKind() == SqlKind.UNNEST) {
             return ArrayBinder.bindUnnest(
@@ -236,7 +292,7 @@ final class RelationBinder {
                 throw context.createUnsupportedError(
                         right, "FOR SYSTEM_TIME AS OF applies to a reference table; use ASOF JOIN for a stream");
             }
-            return StreamJoinBinder.bindJoin(context, join, input, () -> bindRelation(join.getRight(), depth), where);
+            return StreamJoinBinder.bindJoin(context, join, input, rightBinder, where);
         }
         if (context.isAsOfJoin(join)) {
             throw context.createUnsupportedError(

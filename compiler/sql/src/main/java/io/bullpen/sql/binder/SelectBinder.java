@@ -35,9 +35,7 @@ final class SelectBinder {
     SelectBinder(BindingContext context, SqlSelect select, Relation from) {
         distinctOn = context.resolveDistinctOn(select, List.of());
         boolean isDistinct = select.isDistinct() || distinctOn != null;
-        boolean canStoreRows = context.getStatementTime() != null
-                && !from.isStored()
-                && (from.window() == null || from.window().grouped());
+        boolean canStoreRows = !from.isStored() && context.canStoreRows(from);
         if (isDistinct && !from.isStored() && !canStoreRows) {
             throw context.createUnsupportedError(
                     select, "SELECT DISTINCT would need unbounded state; use GROUP BY within a window");
@@ -50,8 +48,7 @@ final class SelectBinder {
                 where == null ? null : context.requireComputable(where, inputBinder.bindCondition(where)));
         SqlNodeList groupBy = select.getGroup();
         if (canStoreRows && (isDistinct || groupsWithoutWindow())) {
-            input = context.getStreamInputs().storeRows(context, input);
-            inputBinder = new ExpressionBinder(context, input.scope());
+            input = context.getComputedTables().storeRows(input, ComputedTables.GROUPING_MESSAGE);
         }
         if (groupBy == null && input.isStored() && AggregateSyntax.isAggregation(select)) {
             groupBy = SqlNodeList.EMPTY;

@@ -4,15 +4,19 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.SortKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.jspecify.annotations.Nullable;
 
 /** Accessors for Calcite's syntax tree. */
 final class SqlNodes {
@@ -63,5 +67,23 @@ final class SqlNodes {
         boolean nullsFirst =
                 term.getKind() == SqlKind.NULLS_FIRST || (term.getKind() != SqlKind.NULLS_LAST && !descending);
         return new SortKey(binder.apply(unwrapSortTerm(term)), descending, nullsFirst);
+    }
+
+    /** Returns the subqueries that stand for a value in {@code expression}. It does not recurse, because a chain may be long. */
+    static List<SqlNode> listScalarSubqueries(@Nullable SqlNode expression) {
+        List<SqlNode> subqueries = new ArrayList<>();
+        List<@Nullable SqlNode> pending = new ArrayList<>(Collections.singletonList(expression));
+        while (!pending.isEmpty()) {
+            switch (pending.removeLast()) {
+                case SqlCall call when call.isA(SqlKind.QUERY) -> subqueries.add(call);
+                case SqlCall call
+                when Set.of(SqlKind.IN, SqlKind.NOT_IN, SqlKind.EXISTS, SqlKind.SOME, SqlKind.ALL)
+                        .contains(call.getKind()) -> {}
+                case SqlCall call -> pending.addAll(call.getOperandList());
+                case SqlNodeList list -> pending.addAll(list);
+                case null, default -> {}
+            }
+        }
+        return subqueries;
     }
 }

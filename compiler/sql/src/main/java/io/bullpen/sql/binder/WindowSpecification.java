@@ -2,8 +2,13 @@ package io.bullpen.sql.binder;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.expression.SortKey;
+import io.bullpen.sql.FrameCall;
 import java.util.List;
+import java.util.Objects;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -88,6 +93,50 @@ record WindowSpecification(SqlNodeList partitionBy, SqlNodeList orderBy, SqlWind
                                 ? Literals.requireInteger(distance, "the count of preceding rows", 0, MAX_FRAME_ROWS)
                                 : WindowTableBinder.requireLength(distance, "the length of a RANGE frame", 0));
         return new Frame(unit, preceding);
+    }
+
+    /** Binds the frame of stored rows, which can also follow the current row. */
+    FrameCall.Bounds bindBounds(BindingContext context, List<SortKey> order) {
+        SqlNode lower = frameClause.getLowerBound();
+        SqlNode upper = frameClause.getUpperBound();
+        var bounds = new FrameCall.Bounds(
+                frameClause.isRows() ? Frame.Unit.ROWS : Frame.Unit.RANGE,
+                lower == null ? FrameCall.Bounds.UNBOUNDED_PRECEDING : bindDistance(context, lower, order),
+                upper == null ? 0 : bindDistance(context, upper, order));
+        if (bounds.start() > bounds.end()
+                || bounds.start() == FrameCall.Bounds.UNBOUNDED_FOLLOWING
+                || bounds.end() == FrameCall.Bounds.UNBOUNDED_PRECEDING) {
+            throw context.createError(
+                    Objects.requireNonNullElse(lower, frameClause),
+                    SqlState.SYNTAX_ERROR,
+                    "the frame starts after its end; exchange its bounds");
+        }
+        return bounds;
+    }
+
+    private long bindDistance(BindingContext context, SqlNode bound, List<SortKey> order) {
+        if (SqlWindow.isCurrentRow(bound)) {
+            return 0;
+        }
+        if (!(bound instanceof SqlCall call)) {
+            return SqlWindow.isUnboundedPreceding(bound)
+                    ? FrameCall.Bounds.UNBOUNDED_PRECEDING
+                    : FrameCall.Bounds.UNBOUNDED_FOLLOWING;
+        }
+        SqlType keyType = order.size() == 1 ? order.getFirst().expression().type() : SqlType.VARCHAR;
+        boolean isCount = frameClause.isRows() || keyType.isInteger();
+        if (!isCount && keyType.kind() != TypeKind.TIMESTAMP) {
+            throw context.createUnsupportedError(
+                    bound, "a RANGE with a distance must ORDER BY one timestamp or integer; use ROWS");
+        }
+        long distance = new ExpressionBinder(context, NameScope.EMPTY)
+                .bindExpression(
+                        call.operand(0),
+                        value -> isCount
+                                ? Literals.requireInteger(
+                                        value, "the distance of a frame's bound", 0, Frame.UNBOUNDED - 1)
+                                : WindowTableBinder.requireLength(value, "the length of a RANGE frame", 0));
+        return call.getKind() == SqlKind.PRECEDING ? -distance : distance;
     }
 
     private static QueryException createBoundError(BindingContext context, SqlNode bound) {

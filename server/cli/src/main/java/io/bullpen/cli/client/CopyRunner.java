@@ -5,9 +5,10 @@ import io.bullpen.sql.FileCopy;
 import io.bullpen.sql.lexer.Lexer;
 import io.bullpen.sql.lexer.Token;
 import java.io.FileInputStream;
-import java.io.FileNotFoundException;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
@@ -25,7 +26,7 @@ record CopyRunner(PGConnection connection, PrintWriter output) {
     boolean tryRunStatement(String sql) throws SQLException, IOException {
         Lexer lexer = new Lexer(sql, 0);
         if (isSubscribe(sql)) {
-            printRows(connection.getCopyAPI().copyOut("COPY (" + sql + ") TO STDOUT CSV HEADER"), output);
+            printRows(connection.getCopyAPI().copyOut("COPY (" + sql + ") TO STDOUT CSV HEADER"));
         } else if (!lexer.readToken().matches("copy")) {
             return false;
         } else if (Stream.generate(lexer::readToken)
@@ -33,7 +34,7 @@ record CopyRunner(PGConnection connection, PrintWriter output) {
                 .anyMatch(token -> token.matches("stdin"))) {
             output.println("COPY " + connection.getCopyAPI().copyIn(sql, System.in));
         } else {
-            printRows(connection.getCopyAPI().copyOut(sql), output);
+            printRows(connection.getCopyAPI().copyOut(sql));
         }
         return true;
     }
@@ -54,9 +55,12 @@ record CopyRunner(PGConnection connection, PrintWriter output) {
 
     /** Takes a {@code copy} that has started, so that a statement that is refused leaves {@code file} unchanged. */
     private void saveRows(CopyOut copy, String file) throws SQLException, IOException {
-        try (PrintWriter target = new PrintWriter(file, StandardCharsets.UTF_8)) {
-            output.println("COPY " + printRows(copy, target));
-        } catch (FileNotFoundException failure) {
+        try (OutputStream target = new FileOutputStream(file)) {
+            for (byte[] part = copy.readFromCopy(); part != null; part = copy.readFromCopy()) {
+                target.write(part);
+            }
+            output.println("COPY " + copy.getHandledRowCount());
+        } catch (IOException failure) {
             abortCopy(copy, failure);
             throw failure;
         }
@@ -65,7 +69,9 @@ record CopyRunner(PGConnection connection, PrintWriter output) {
     /** Cancels {@code copy} and reads to its end, so that the next statement does not receive its messages. */
     private void abortCopy(CopyOut copy, IOException cause) {
         try {
-            connection.cancelQuery();
+            if (copy.isActive()) {
+                connection.cancelQuery();
+            }
             while (copy.isActive()) {
                 copy.readFromCopy();
             }
@@ -74,15 +80,20 @@ record CopyRunner(PGConnection connection, PrintWriter output) {
         }
     }
 
-    /** Flushes each row, because a subscription has no end. Returns the row count. */
-    private static long printRows(CopyOut copy, PrintWriter target) throws SQLException, IOException {
+    /** Flushes each row, because a subscription has no end. */
+    private void printRows(CopyOut copy) throws SQLException, IOException {
+        if (copy.getFormat() != 0) {
+            IOException refusal =
+                    new IOException("the output is binary; write it to a file with \\copy (...) TO 'file'");
+            abortCopy(copy, refusal);
+            throw refusal;
+        }
         for (byte[] row = copy.readFromCopy(); row != null; row = copy.readFromCopy()) {
-            target.print(new String(row, StandardCharsets.UTF_8));
-            if (target.checkError()) {
+            output.print(new String(row, StandardCharsets.UTF_8));
+            if (output.checkError()) {
                 copy.cancelCopy();
                 throw new IOException("the output is closed or its disk is full");
             }
         }
-        return copy.getHandledRowCount();
     }
 }

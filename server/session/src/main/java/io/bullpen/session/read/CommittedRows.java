@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -37,27 +38,34 @@ public final class CommittedRows implements ResultCursor<List<@Nullable Object>>
         this.reader = reader;
     }
 
-    /** Opens the rows that may satisfy {@code predicate}: a lower bound on their time skips the earlier ones. */
+    /** Opens the rows that may satisfy {@code predicate}: its bounds on their time select offsets, and its result keys select partitions. */
     public static CommittedRows openSnapshot(
             LogService log, ClusterControl control, QueryEntry entry, @Nullable Expression predicate)
             throws InterruptedException {
-        StartTime start = predicate == null
-                ? null
-                : StartTime.ofPredicate(control.getCatalog(), entry, predicate).orElse(null);
-        return Topic.openFromEarliest(log, entry.topic(), topic -> {
+        Catalog catalog = control.getCatalog();
+        Optional<Expression> filter = Optional.ofNullable(predicate);
+        StartTime start = filter.flatMap(condition -> StartTime.ofLowerBound(catalog, entry, condition))
+                .orElse(null);
+        StartTime end = filter.flatMap(condition -> StartTime.ofUpperBound(catalog, entry, condition))
+                .orElse(null);
+        Optional<Set<Integer>> partitions = predicate == null || entry.query().partitionCount() == 1
+                ? Optional.empty()
+                : KeyPartitions.findPartitions(listDefinitions(log, catalog, entry), predicate);
+        return Topic.openFromEarliest(log, entry.topic(), stored -> {
+            Topic topic = partitions.map(stored::retainPartitions).orElse(stored);
             ResultWriters writers = new ResultWriters(control, entry, topic.id());
             writers.requireCompatible(true);
             ResultReader reader = new ResultReader(
                     topic, topic.offsets(), writers, control.getCatalog().nextId(), control::readLatestCatalog);
             try {
-                if (start != null) {
-                    long[] offsets = new StartSearch(reader, topic, start).findOffsets();
-                    reader.resetRanges(IntStream.range(0, offsets.length)
-                            .mapToObj(partition -> new OffsetRange(
-                                    offsets[partition],
-                                    topic.offsets().get(partition).end()))
-                            .toList());
-                }
+                long[] starts =
+                        start == null ? topic.listStartOffsets() : new StartSearch(reader, topic, start).findOffsets();
+                long[] ends =
+                        end == null ? topic.listEndOffsets() : new StartSearch(reader, topic, end).findEndOffsets();
+                reader.resetRanges(IntStream.range(0, starts.length)
+                        .mapToObj(partition ->
+                                new OffsetRange(starts[partition], Math.max(starts[partition], ends[partition])))
+                        .toList());
                 if (!reader.isFinished()) {
                     reader.fetchRecords();
                 }

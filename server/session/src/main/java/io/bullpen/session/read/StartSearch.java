@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the offsets of a {@link StartTime}. A transaction holds whole steps, so event times increase from one to the next, but not within
  * one. The search bisects each partition for a row before the start, goes back to the beginning of its transaction, and reads from there to the first row that is not before the start.
+ * A writer begins a transaction while Kafka still writes the markers of the previous one, so one such marker can lie among its rows.
  */
 public record StartSearch(ResultReader reader, Topic topic, StartTime start) {
     /** Reading this many records costs about as much as another probe. */
@@ -17,9 +18,38 @@ public record StartSearch(ResultReader reader, Topic topic, StartTime start) {
     public long[] findOffsets() throws InterruptedException {
         long[] offsets = topic.listStartOffsets();
         for (int partition = 0; partition < offsets.length; partition++) {
-            offsets[partition] = skipEarlierRows(partition, findTransactionStart(partition, findEarlierRow(partition)));
+            long markerEnd = findTransactionStart(partition, findEarlierRow(partition));
+            long first = topic.offsets().get(partition).start();
+            offsets[partition] =
+                    skipEarlierRows(partition, findTransactionStart(partition, Math.max(first, markerEnd - 1)));
         }
         return offsets;
+    }
+
+    /** Returns offsets from which no row is before the start. */
+    long[] findEndOffsets() throws InterruptedException {
+        long[] offsets = findOffsets();
+        for (int partition = 0; partition < offsets.length; partition++) {
+            offsets[partition] = skipTransaction(partition, offsets[partition]);
+        }
+        return offsets;
+    }
+
+    /** Returns the offset of the first row after the second marker from {@code rowOffset}, or the end of the partition. */
+    private long skipTransaction(int partition, long rowOffset) throws InterruptedException {
+        long end = topic.offsets().get(partition).end();
+        seekRange(partition, new OffsetRange(rowOffset, end));
+        long expectedOffset = rowOffset;
+        int markerCount = 0;
+        for (ResultChunk chunk = readRows(); chunk != null; chunk = readRows()) {
+            for (int row = 0; row < chunk.getRowCount(); row++) {
+                if (chunk.getOffset(row) != expectedOffset && ++markerCount == 2) {
+                    return chunk.getOffset(row);
+                }
+                expectedOffset = chunk.getOffset(row) + 1;
+            }
+        }
+        return end;
     }
 
     /** Returns the offset of a row before the start that is near the last such row, or the first offset. */

@@ -53,13 +53,26 @@ public record StartTime(int columnIndex, Column column, long minValue) {
     }
 
     /** Returns the latest start that a conjunct of {@code predicate}, over the results of {@code entry}, implies. */
-    public static Optional<StartTime> ofPredicate(Catalog catalog, QueryEntry entry, Expression predicate) {
+    static Optional<StartTime> ofLowerBound(Catalog catalog, QueryEntry entry, Expression predicate) {
+        return listBounds(catalog, entry, predicate, /* upper= */ false).stream()
+                .max(Comparator.comparingLong(StartTime::minValue));
+    }
+
+    /** Returns the earliest start from which a conjunct of {@code predicate} excludes all results of {@code entry}. */
+    static Optional<StartTime> ofUpperBound(Catalog catalog, QueryEntry entry, Expression predicate) {
+        return listBounds(catalog, entry, predicate, /* upper= */ true).stream()
+                .filter(bound -> bound.minValue < Long.MAX_VALUE)
+                .map(bound -> new StartTime(bound.columnIndex, bound.column, bound.minValue + 1))
+                .min(Comparator.comparingLong(StartTime::minValue));
+    }
+
+    private static List<StartTime> listBounds(Catalog catalog, QueryEntry entry, Expression predicate, boolean upper) {
         List<Column> columns = entry.query().plan().columns();
         List<StartTime> starts = new ArrayList<>();
         // A gap removes definitions from the catalog, whose columns are then unknown.
         for (Expression conjunct :
                 catalog.gaps().isEmpty() ? Expressions.splitConjuncts(predicate) : List.<Expression>of()) {
-            List<Expression> operands = orderOperands(conjunct);
+            List<Expression> operands = orderOperands(conjunct, upper);
             if (!operands.isEmpty()
                     && operands.getFirst() instanceof ColumnReference column
                     && findOffset(catalog, entry, column.name()).isPresent()
@@ -69,17 +82,19 @@ public record StartTime(int columnIndex, Column column, long minValue) {
                 starts.add(new StartTime(index, columns.get(index), minValue));
             }
         }
-        return starts.stream().max(Comparator.comparingLong(StartTime::minValue));
+        return starts;
     }
 
-    /** Returns the operands of a comparison that only holds if the first is at least the second, or else nothing. */
-    private static List<Expression> orderOperands(Expression conjunct) {
+    /** Returns the operands of a comparison that only holds if the first is at least the second, or at most if {@code upper}, or else nothing. */
+    private static List<Expression> orderOperands(Expression conjunct, boolean upper) {
         if (!(conjunct instanceof Call call)) {
             return List.of();
         }
         return switch (call.function()) {
-            case GREATER, GREATER_OR_EQUAL, EQUAL -> call.arguments();
-            case LESS, LESS_OR_EQUAL -> call.arguments().reversed();
+            case EQUAL -> call.arguments();
+            case GREATER, GREATER_OR_EQUAL -> upper ? call.arguments().reversed() : call.arguments();
+            case LESS, LESS_OR_EQUAL ->
+                upper ? call.arguments() : call.arguments().reversed();
             default -> List.of();
         };
     }

@@ -7,6 +7,7 @@ import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.TopicDescription;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
@@ -52,6 +53,17 @@ public record Topic(LogService log, String name, String id, boolean logAppendTim
     /** Returns this topic with only its first {@code partitionCount} partitions. */
     public Topic selectPartitions(int partitionCount) {
         return new Topic(log, name, id, logAppendTime, offsets.subList(0, partitionCount));
+    }
+
+    /** Returns this topic without the records of other partitions than {@code retained}. */
+    Topic retainPartitions(Set<Integer> retained) {
+        List<OffsetRange> ranges = IntStream.range(0, offsets.size())
+                .mapToObj(index -> retained.contains(index)
+                        ? offsets.get(index)
+                        : new OffsetRange(
+                                offsets.get(index).end(), offsets.get(index).end()))
+                .toList();
+        return new Topic(log, name, id, logAppendTime, ranges);
     }
 
     public long[] listStartOffsets() {

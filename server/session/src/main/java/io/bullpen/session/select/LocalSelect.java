@@ -1,6 +1,7 @@
 package io.bullpen.session.select;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
@@ -12,34 +13,26 @@ import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.logical.WindowTopNNode;
-import io.bullpen.session.read.OperatorRows;
+import io.bullpen.session.group.GroupResults;
+import io.bullpen.session.read.LookupRows;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.session.value.RowEvaluator;
-import io.bullpen.sql.BoundedQuery;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A {@code SELECT} over stored rows, which the coordinator runs itself. An evaluation error fails the statement. */
+/** One plan of a {@code SELECT} over stored rows, which the coordinator runs itself. An evaluation error fails the statement. */
 public final class LocalSelect {
-    private final BoundedQuery query;
+    private final LogicalPlan plan;
     private final Catalog catalog;
 
     /** The output of one node. */
     private record Rows(List<Column> columns, ResultCursor<List<@Nullable Object>> cursor) {}
 
-    public LocalSelect(BoundedQuery query, Catalog catalog) {
-        this.query = query;
+    public LocalSelect(LogicalPlan plan, Catalog catalog) {
+        this.plan = plan;
         this.catalog = catalog;
-    }
-
-    /** Returns true if {@code query} joins or groups rows, which takes as much memory as a preview. */
-    public static boolean needsOperators(BoundedQuery query) {
-        return query.plan().listNodes().stream()
-                .anyMatch(node -> node instanceof LookupJoinNode
-                        || node instanceof WindowAggregateNode
-                        || node instanceof WindowTopNNode);
     }
 
     /** Returns the predicate that {@code plan} applies directly to the stored rows, or null. */
@@ -57,16 +50,31 @@ public final class LocalSelect {
     /** Returns the result for the {@code rows} of the scanned table. {@code reservation} receives each change of the retained bytes. */
     public ResultCursor<List<@Nullable Object>> transformRows(
             ResultCursor<List<@Nullable Object>> rows, LongConsumer reservation) {
-        Rows output = new Rows(query.plan().findStream().columns(), rows);
+        return applyNodes(plan.listNodes(), new Rows(plan.findStream().columns(), rows), reservation);
+    }
+
+    /** Is {@link #transformRows} for the {@code partials} of {@code groups}, the node that follows the scan. */
+    public ResultCursor<List<@Nullable Object>> transformPartials(
+            WindowAggregateNode groups, ResultCursor<ByteSlice> partials, LongConsumer reservation) {
+        List<LogicalNode> nodes = plan.listNodes();
+        return applyNodes(
+                nodes.subList(2, nodes.size()),
+                new Rows(GroupResults.listColumns(groups), GroupResults.ofPartials(groups, partials, reservation)),
+                reservation);
+    }
+
+    private ResultCursor<List<@Nullable Object>> applyNodes(
+            List<LogicalNode> nodes, Rows input, LongConsumer reservation) {
+        Rows output = input;
         try {
-            for (LogicalNode node : query.plan().listNodes()) {
+            for (LogicalNode node : nodes) {
                 output = applyNode(node, output, reservation);
             }
         } catch (RuntimeException failure) {
-            rows.close();
+            input.cursor().close();
             throw failure;
         }
-        return new OrderedRows(query, output.cursor(), reservation);
+        return output.cursor();
     }
 
     private Rows applyNode(LogicalNode node, Rows input, LongConsumer reservation) {
@@ -77,10 +85,15 @@ public final class LocalSelect {
             case ProjectNode project -> projectRows(input, project.columns());
             case WindowTopNNode topN ->
                 new Rows(input.columns(), new FirstRows(topN, input.columns(), input.cursor(), reservation));
-            default -> {
-                OperatorRows output = new OperatorRows(node, input.columns(), input.cursor(), catalog, reservation);
+            case WindowAggregateNode groups ->
+                new Rows(
+                        GroupResults.listColumns(groups),
+                        GroupResults.ofRows(groups, input.columns(), input.cursor(), reservation));
+            case LookupJoinNode join -> {
+                LookupRows output = new LookupRows(join, input.columns(), input.cursor(), catalog, reservation);
                 yield new Rows(output.getColumns(), output);
             }
+            default -> throw new IllegalArgumentException(node.getClass().getSimpleName() + " needs an event time");
         };
     }
 

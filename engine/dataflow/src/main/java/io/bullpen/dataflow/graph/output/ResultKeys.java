@@ -62,7 +62,7 @@ public final class ResultKeys {
     }
 
     /** Returns each part of the key as a literal or the name of one of {@code columnNames}, unless a part is neither. */
-    private static Optional<List<Object>> expressKey(StandingQuery query, Set<String> columnNames) {
+    public static Optional<List<Object>> expressKey(StandingQuery query, Set<String> columnNames) {
         var output = (PhysicalOperator.Output) listNodes(query).getLast().operator();
         Map<Expression, String> namesByExpression = new HashMap<>();
         for (int index = 0; index < output.columns().size(); index++) {

@@ -6,8 +6,6 @@ import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.dataflow.graph.TaskGraph;
-import io.bullpen.functions.aggregate.AggregateDefinition;
-import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalNode;
@@ -15,14 +13,12 @@ import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.LookupJoinNode;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.ScanNode;
-import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.runtime.Step;
 import io.bullpen.session.value.MemoryCharge;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.session.value.ResultTable;
-import io.bullpen.sql.BoundedQuery;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,15 +27,10 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The output of one join or aggregation over stored rows, computed by the workers' operators. Batch N of the input is a
- * step at an event time of N nanoseconds, so all of it lies in one {@link BoundedQuery#WINDOW_OF_STORED_ROWS}.
- */
-public final class OperatorRows implements ResultCursor<List<@Nullable Object>> {
+/** The output of one join of stored rows to a reference table, computed by the workers' operator. Batch N of the input is a step at N nanoseconds. */
+public final class LookupRows implements ResultCursor<List<@Nullable Object>> {
     private static final Column TIME_COLUMN = new Column("$batch", SqlType.ofTimestamp(9), false);
-    private static final long END_NANOS = BoundedQuery.WINDOW_OF_STORED_ROWS.sizeNanos();
 
-    private final LogicalNode node;
     private final List<Column> inputColumns;
     private final ResultCursor<List<@Nullable Object>> input;
     private final LogicalPlan plan;
@@ -50,19 +41,19 @@ public final class OperatorRows implements ResultCursor<List<@Nullable Object>> 
     private long timeNanos;
 
     /** Creates a cursor that owns {@code input}, which replaces the input of {@code node}. */
-    public OperatorRows(
-            LogicalNode node,
+    public LookupRows(
+            LookupJoinNode node,
             List<Column> inputColumns,
             ResultCursor<List<@Nullable Object>> input,
             Catalog catalog,
             LongConsumer reservation) {
-        this.memory = new MemoryCharge(QueryPreview.MAX_MEBIBYTES, "the groups", reservation);
-        this.node = node;
+        this.memory = new MemoryCharge(QueryPreview.MAX_MEBIBYTES, "the joined rows", reservation);
+
         this.inputColumns = inputColumns;
         this.input = input;
         plan = buildPlan(node, inputColumns);
         dataflow = new LocalDataflow(plan, Long.MIN_VALUE, catalog);
-        output = new LocalOutput(plan.columns(), OperatorRows::failStatement);
+        output = new LocalOutput(plan.columns(), LookupRows::failStatement);
     }
 
     public List<Column> getColumns() {
@@ -71,16 +62,15 @@ public final class OperatorRows implements ResultCursor<List<@Nullable Object>> 
 
     @Override
     public List<List<@Nullable Object>> readBatch() throws InterruptedException {
-        while (output.isEmpty() && timeNanos < END_NANOS) {
+        while (output.isEmpty()) {
             if (pendingRows.isEmpty()) {
                 pendingRows = input.readBatch();
             }
-            if (pendingRows.isEmpty() && timeNanos == 0) {
-                timeNanos = END_NANOS;
-                return listResultsOfEmptyInput();
+            if (pendingRows.isEmpty()) {
+                break;
             }
             int rowCount = Math.min(pendingRows.size(), Vector.BATCH_CAPACITY);
-            runStep(pendingRows.subList(0, rowCount), rowCount == 0 ? END_NANOS : timeNanos + 1);
+            runStep(pendingRows.subList(0, rowCount), timeNanos + 1);
             pendingRows = pendingRows.subList(rowCount, pendingRows.size());
         }
         return output.takeBatch();
@@ -106,21 +96,7 @@ public final class OperatorRows implements ResultCursor<List<@Nullable Object>> 
         memory.setBytes(dataflow.getRetainedBytes() + output.countBytes());
     }
 
-    /** A window without rows has no result, but an aggregation without GROUP BY has one. */
-    private List<List<@Nullable Object>> listResultsOfEmptyInput() {
-        if (!(node instanceof WindowAggregateNode aggregate)
-                || !aggregate.keys().isEmpty()) {
-            return List.of();
-        }
-        List<@Nullable Object> row = new ArrayList<>();
-        for (AggregateCall call : aggregate.calls()) {
-            boolean counts = call.function().hasTrait(AggregateDefinition.Trait.COUNTING);
-            row.add(counts ? Long.valueOf(0) : null);
-        }
-        return List.of(row);
-    }
-
-    private static LogicalPlan buildPlan(LogicalNode node, List<Column> inputColumns) {
+    private static LogicalPlan buildPlan(LookupJoinNode join, List<Column> inputColumns) {
         List<Column> scanned =
                 Stream.concat(inputColumns.stream(), Stream.of(TIME_COLUMN)).toList();
         LogicalNode scan = new ScanNode(new StreamTable(
@@ -135,24 +111,13 @@ public final class OperatorRows implements ResultCursor<List<@Nullable Object>> 
                 null,
                 Collections.emptySortedMap()));
         List<ColumnReference> results = new ArrayList<>();
-        LogicalNode operator = switch (node) {
-            case LookupJoinNode join -> {
-                List<String> names = join.columnNames();
-                inputColumns.forEach(column -> results.add(new ColumnReference(column.name(), column.type())));
-                for (int index = 0; index < names.size(); index++) {
-                    results.add(new ColumnReference(
-                            names.get(index), join.table().columns().get(index).type()));
-                }
-                yield new LookupJoinNode(scan, join.table(), join.keys(), names, join.outer());
-            }
-            case WindowAggregateNode groups -> {
-                groups.keys().forEach(key -> results.add(key.toReference()));
-                groups.calls().forEach(call -> results.add(call.toReference()));
-                yield new WindowAggregateNode(
-                        scan, groups.window(), groups.keys(), groups.windowStart(), groups.windowEnd(), groups.calls());
-            }
-            default -> throw new IllegalArgumentException(node.getClass().getSimpleName() + " needs an event time");
-        };
+        List<String> names = join.columnNames();
+        inputColumns.forEach(column -> results.add(new ColumnReference(column.name(), column.type())));
+        for (int index = 0; index < names.size(); index++) {
+            results.add(new ColumnReference(
+                    names.get(index), join.table().columns().get(index).type()));
+        }
+        LogicalNode operator = join.withInputs(List.of(scan));
         return new LogicalPlan(
                 new ProjectNode(
                         operator,
