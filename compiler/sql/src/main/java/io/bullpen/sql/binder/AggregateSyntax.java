@@ -151,6 +151,16 @@ record AggregateSyntax(
                 switch (arguments.function()) {
                     case "MEDIAN" -> List.of(arguments.requireCount(1).getNumber(0), Literal.of(0.5, SqlType.DOUBLE));
                     case "PERCENTILE" -> List.of(arguments.requireCount(2).getDouble(0), arguments.getValue(1));
+                    case "APPROX_PERCENTILE" ->
+                        List.of(
+                                LibraryCalls.buildCall(
+                                        ScalarFunction.ROUND_SIGNIFICAND,
+                                        arguments.requireCount(2).getDouble(0)),
+                                arguments.getValue(1));
+                    case "APPROX_COUNT_DISTINCT" ->
+                        List.of(LibraryCalls.buildCall(
+                                ScalarFunction.REGISTER_RANK,
+                                arguments.requireCount(1).getValue(0)));
                     default -> arguments.values();
                 });
     }

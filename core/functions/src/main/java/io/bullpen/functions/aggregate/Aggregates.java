@@ -34,6 +34,10 @@ public final class Aggregates {
             .withTraits(COUNTING, RETAINS_VALUES)
             .buildWithState(DistinctCounter::new, DistinctCounter::writeCount);
 
+    /** Takes the result of {@code REGISTER_RANK}. */
+    public static final AggregateDefinition APPROX_COUNT_DISTINCT =
+            defineCount("APPROX_COUNT_DISTINCT").buildWithState(DistinctSketch::new, DistinctSketch::writeEstimate);
+
     public static final AggregateDefinition SUM = defineAggregate("SUM")
             .withParameters(NUMBER)
             .withResultType(Aggregates::deriveSumType)
@@ -110,7 +114,7 @@ public final class Aggregates {
             .withTraits(FALLIBLE, RETAINS_VALUES)
             .buildWithConstant(SORTED_VALUES, fraction -> new Percentile(fraction)::writeContinuous);
 
-    public static final AggregateDefinition PERCENTILE_DISC = defineAggregate("PERCENTILE_DISC")
+    public static final AggregateDefinition PERCENTILE_DISC = defineAggregate("PERCENTILE_DISC", "APPROX_PERCENTILE")
             .withParameters(ANY, new Parameter.Fraction())
             .withTraits(RETAINS_VALUES)
             .buildWithConstant(SORTED_VALUES, fraction -> new Percentile(fraction)::writeDiscrete);

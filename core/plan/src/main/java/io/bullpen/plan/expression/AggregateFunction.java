@@ -56,6 +56,8 @@ public enum AggregateFunction {
     REGR_SLOPE(Aggregates.REGR_SLOPE),
     @Stored("PERCENTILE_CONT")
     PERCENTILE_CONT(Aggregates.PERCENTILE_CONT),
+    @Stored("APPROX_COUNT_DISTINCT")
+    APPROX_COUNT_DISTINCT(Aggregates.APPROX_COUNT_DISTINCT),
     @Stored("PERCENTILE_DISC")
     PERCENTILE_DISC(Aggregates.PERCENTILE_DISC),
     @Stored("RANK")

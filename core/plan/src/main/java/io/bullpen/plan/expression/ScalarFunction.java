@@ -5,6 +5,7 @@ import io.bullpen.functions.BitFunctions;
 import io.bullpen.functions.FunctionDefinition;
 import io.bullpen.functions.MathFunctions;
 import io.bullpen.functions.RegexFunctions;
+import io.bullpen.functions.SketchFunctions;
 import io.bullpen.functions.StringFunctions;
 import io.bullpen.functions.TimeFunctions;
 import java.util.Arrays;
@@ -127,6 +128,10 @@ public enum ScalarFunction {
     SHIFTLEFT(BitFunctions.SHIFTLEFT),
     @Stored("SHIFTRIGHT")
     SHIFTRIGHT(BitFunctions.SHIFTRIGHT),
+    @Stored("REGISTER_RANK")
+    REGISTER_RANK(SketchFunctions.REGISTER_RANK),
+    @Stored("ROUND_SIGNIFICAND")
+    ROUND_SIGNIFICAND(SketchFunctions.ROUND_SIGNIFICAND),
     @Stored("LIKE")
     LIKE(StringFunctions.LIKE),
     @Stored("CONCAT")

@@ -94,6 +94,28 @@ class WindowExamplesTest {
                 """, "2 3");
     }
 
+    /** Second n has 4^n rows with distinct values. Three standard errors are 5%, and two values can share a register. */
+    @Test
+    void approximatesWithinTheDocumentedErrors() {
+        for (int second = 0; second < 8; second++) {
+            for (int index = 1; index <= 1 << (2 * second); index++) {
+                addRows("k%d %d %d.5".formatted(index, index, second));
+            }
+        }
+
+        assertResults("""
+                SELECT SECOND(window_start) FROM TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND) GROUP BY window_start
+                HAVING ABS(APPROX_COUNT_DISTINCT(v) - COUNT(*)) <= 1 + 0.05 * COUNT(*)
+                  AND ABS(APPROX_COUNT_DISTINCT(k) - COUNT(*)) <= 1 + 0.05 * COUNT(*)
+                  AND APPROX_COUNT_DISTINCT(NULLIF(v, v)) = 0
+                  AND ABS(APPROX_PERCENTILE(v, 0.9) / PERCENTILE_DISC(0.9) WITHIN GROUP (ORDER BY v) - 1) <= 0.001
+                """, "0, 1, 2, 3, 4, 5, 6, 7");
+        assertResults("""
+                SELECT v FROM events WHERE v <= 1500 AND SECOND(t) = 6
+                QUALIFY ABS(APPROX_COUNT_DISTINCT(k) OVER (ORDER BY t ROWS 499 PRECEDING) - LEAST(v, 500)) > 25 OR v = 1500
+                """, "1500");
+    }
+
     @Test
     void ranksTiesInEventOrder() {
         addRows("a 5 0.1, b 9 0.2, c 5 0.3, d 5 0.05, e 1 1");

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,6 +54,8 @@ public final class SqlCostBenchmark {
             "ARG_MAX(trade_id, price)",
             "MEDIAN(price)",
             "COUNT(DISTINCT price)",
+            "APPROX_COUNT_DISTINCT(trade_id)",
+            "APPROX_PERCENTILE(trade_id, 0.9)",
             "SUM(quantity) FILTER (WHERE side = 'S0')");
 
     private final List<Table> tables;
@@ -89,6 +92,8 @@ public final class SqlCostBenchmark {
                         "symbol LIKE '%%1_'",
                         "LOWER(CONCAT(symbol, venue))",
                         "ROUND(LN(price), 2)",
+                        "ERF(price / 100)",
+                        "(quantity >> 2) & 7",
                         "EXTRACT(MONTH FROM trade_time)")
                 .forEach(item -> constructs.add(
                         new Construct(item.formatted(), "SELECT " + item + " FROM trades", List.of(""))));
@@ -117,6 +122,17 @@ public final class SqlCostBenchmark {
                 "SELECT MAX(x) OVER (PARTITION BY symbol ORDER BY window_time ROWS %s PRECEDING) FROM ("
                         + formatWindow("TUMBLE", "SUM(quantity)").formatted("0.1") + ")",
                 List.of("10", "1000")));
+        String sums = formatWindow("TUMBLE", "SUM(quantity)");
+        Map<String, String> templatesByName = new TreeMap<>(Map.of(
+                "SUM within a window",
+                "SELECT SUM(x) OVER (PARTITION BY window_end) FROM (" + sums + ")",
+                "NTILE within a window",
+                "SELECT NTILE(4) OVER (PARTITION BY window_end ORDER BY x) FROM (" + sums + ")",
+                "FULL JOIN of windows",
+                "WITH s AS (" + sums + ") SELECT l.x, r.x FROM s l FULL JOIN s r USING (window_end, x)",
+                "ROLLUP",
+                sums.replaceFirst("GROUP BY symbol", "GROUP BY ROLLUP (symbol, venue)")));
+        templatesByName.forEach((name, template) -> constructs.add(new Construct(name, template, List.of("2", "100"))));
         return constructs;
     }
 

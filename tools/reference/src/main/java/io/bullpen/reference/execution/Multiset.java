@@ -3,6 +3,7 @@ package io.bullpen.reference.execution;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.reference.expression.ExactNumbers;
+import io.bullpen.reference.expression.SketchValues;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Comparator;
@@ -38,6 +39,9 @@ final class Multiset implements RunningAggregate.Removable {
     public @Nullable Object computeResult() {
         if (call.function() == AggregateFunction.COUNT_DISTINCT) {
             return (long) counts.size();
+        }
+        if (call.function() == AggregateFunction.APPROX_COUNT_DISTINCT) {
+            return SketchValues.estimateDistinctCount(counts.keySet());
         }
         if (counts.isEmpty()) {
             return null;

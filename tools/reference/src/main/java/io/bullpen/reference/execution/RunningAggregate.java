@@ -52,7 +52,7 @@ interface RunningAggregate {
         return switch (call.function()) {
             case COUNT, SUM, AVG, VAR_POP, VAR_SAMP -> new DecimalMoments(call);
             case COVAR_POP, COVAR_SAMP, CORR, REGR_SLOPE -> new DecimalPairs(call.function());
-            case COUNT_DISTINCT, MIN, MAX, PERCENTILE_CONT, PERCENTILE_DISC ->
+            case COUNT_DISTINCT, APPROX_COUNT_DISTINCT, MIN, MAX, PERCENTILE_CONT, PERCENTILE_DISC ->
                 new Multiset(call, BoxedValues::compareValues);
             case ARG_MIN, ARG_MAX -> new Multiset(call, createOrder(call));
             case FIRST_NON_NULL -> new ValueQueue(new ArrayDeque<>(), Deque::peekFirst);

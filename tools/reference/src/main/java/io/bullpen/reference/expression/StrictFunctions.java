@@ -76,6 +76,8 @@ final class StrictFunctions {
             case TANH -> defineApproximate(StrictMath::tanh);
             case ERF -> defineApproximate(Erf::erf);
             case ERFC -> defineApproximate(Erf::erfc);
+            case REGISTER_RANK -> values -> SketchValues.computeRegisterRank(values[0]);
+            case ROUND_SIGNIFICAND -> defineApproximate(SketchValues::roundSignificand);
             case BITAND -> values -> (Long) values[0] & (Long) values[1];
             case BITOR -> values -> (Long) values[0] | (Long) values[1];
             case BITXOR -> values -> (Long) values[0] ^ (Long) values[1];
