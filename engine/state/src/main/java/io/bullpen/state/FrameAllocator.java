@@ -16,8 +16,8 @@ final class FrameAllocator {
     /** A frame's size is a multiple of this fraction of the next lower power of two. */
     private static final int SIZE_STEP_DIVISOR = 16;
 
-    /** A free block of this size gives its physical memory back. */
-    private static final long DISCARDED_BYTES = 16 << 20;
+    /** A free block of this size gives its physical memory back. Each checkpoint frees smaller ones, which are needed again. */
+    private static final long DISCARDED_BYTES = 256 << 20;
 
     private static final Cleaner CLEANER = Cleaner.create();
 
