@@ -79,7 +79,11 @@ public record Catalog(
 
     /** Returns the catalog after one transaction. */
     public Catalog apply(List<CatalogChange> changes) {
-        CatalogBuilder next = new CatalogBuilder(this);
+        CatalogBuilder next = new CatalogBuilder(
+                changes.size() == 1 && changes.getFirst() instanceof CatalogChange.RestoreCatalog(Catalog restored)
+                        ? restored
+                        : this,
+                this);
         changes.forEach(next::applyChange);
         return next.buildCatalog();
     }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies the changes of one transaction to a copy of the {@code previous} catalog. */
 final class CatalogBuilder {
     private final Catalog previous;
+    private final long version;
     private final SortedMap<String, UserEntry> users;
     private final SortedMap<String, StreamEntry> streams;
     private final SortedMap<String, ReferenceEntry> references;
@@ -38,10 +39,12 @@ final class CatalogBuilder {
     private List<HistoryEntry> history;
     private List<FailedWorker> failedWorkers;
 
-    CatalogBuilder(Catalog previous) {
+    /** Starts with the entries of {@code previous}. The result follows {@code current}, and keeps its leader. */
+    CatalogBuilder(Catalog previous, Catalog current) {
         this.previous = previous;
+        version = current.version() + 1;
         nextId = previous.nextId();
-        leader = previous.leader();
+        leader = current.leader();
         users = new TreeMap<>(previous.users());
         streams = new TreeMap<>(previous.streams());
         references = new TreeMap<>(previous.references());
@@ -148,7 +151,7 @@ final class CatalogBuilder {
                 gaps.removeIf(gap -> gap.table().equals(table));
             }
             case CatalogChange.SetFailedWorkers(List<FailedWorker> workers) -> failedWorkers = workers;
-            case CatalogChange.TakeSnapshot _ -> {}
+            case CatalogChange.TakeSnapshot _, CatalogChange.RestoreCatalog _ -> {}
             case CatalogChange.RemoveQuery(int id) -> queries.remove(id);
             case CatalogChange.RemoveDataflow(int id) -> {
                 dataflows.remove(id);
@@ -206,7 +209,7 @@ final class CatalogBuilder {
         failures.removeIf(failure ->
                 queries.values().stream().noneMatch(query -> query.topic().equals(failure.topic())));
         return new Catalog(
-                previous.version() + 1,
+                version,
                 nextId,
                 leader,
                 users,

@@ -43,6 +43,7 @@ public sealed interface CatalogChange
                 CatalogChange.RemoveQuery,
                 CatalogChange.RemoveDataflow,
                 CatalogChange.SetFailedWorkers,
+                CatalogChange.RestoreCatalog,
                 CatalogChange.TakeSnapshot {
     /** Appends to {@link StreamEntry#advances}, and sets {@link StreamEntry#idleDelayNanos}. */
     @Stored("AdvanceWatermarks")
@@ -165,6 +166,10 @@ public sealed interface CatalogChange
     /** Replaces {@link Catalog#failedWorkers}. */
     @Stored("SetFailedWorkers")
     record SetFailedWorkers(@Stored("workers") List<FailedWorker> workers) implements CatalogChange {}
+
+    /** Replaces everything but the version and the leader by {@code catalog}. It is alone in its transaction. */
+    @Stored("RestoreCatalog")
+    record RestoreCatalog(@Stored("catalog") Catalog catalog) implements CatalogChange {}
 
     /** Changes nothing. Alone in a transaction, it also stores the whole catalog, which makes earlier records redundant. */
     @Stored("TakeSnapshot")

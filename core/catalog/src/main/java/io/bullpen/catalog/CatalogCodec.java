@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * and count only if the catalog follows them.
  */
 final class CatalogCodec {
-    private static final Json JSON = Json.forStoredData(
+    static final Json JSON = Json.forStoredData(
             CatalogChange.class,
             DataflowChange.class,
             LogicalNode.class,

@@ -93,6 +93,11 @@ public record Namespace(String prefix) {
         return prefix + ".indexes";
     }
 
+    /** Returns the ID under which a restore writes the files of checkpoints. */
+    public String getRestoreWriterId() {
+        return prefix + ".state.restore";
+    }
+
     public String getCatalogWriterId() {
         return prefix + ".catalog";
     }

@@ -1,6 +1,8 @@
 package io.bullpen.cli;
 
 import io.bullpen.benchmark.BenchmarkException;
+import io.bullpen.cli.backup.BackupCommand;
+import io.bullpen.cli.backup.RestoreCommand;
 import io.bullpen.cli.bench.BenchCommand;
 import io.bullpen.cli.bench.DemoCommand;
 import io.bullpen.cli.bench.GraphBenchCommand;
@@ -52,6 +54,8 @@ import picocli.CommandLine.ParameterException;
             GraphBenchCommand.class,
             VerifyCommand.class,
             AuditCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             ReferenceCommand.class,
             CredentialsCommand.class,
             CoordinatorCommand.class,

@@ -10,11 +10,15 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A blob store in memory, whose background calls run in a random order, and which can be slow, full or unreachable. */
 public final class SimulatedBlobStore {
     private static final int NORMAL_DELAY_MILLIS = 20;
 
+    private static final AtomicInteger STORE_COUNT = new AtomicInteger();
+
+    private final int number = STORE_COUNT.getAndIncrement();
     private final Simulator simulator;
     private final NavigableMap<String, byte[]> blobs = new TreeMap<>();
     private int maxDelayMillis = NORMAL_DELAY_MILLIS;
@@ -72,7 +76,7 @@ public final class SimulatedBlobStore {
 
         @Override
         public String getUrl() {
-            return "simulated:/";
+            return "simulated:/" + number;
         }
 
         @Override

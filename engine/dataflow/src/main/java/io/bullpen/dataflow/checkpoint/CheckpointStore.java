@@ -271,13 +271,23 @@ public final class CheckpointStore {
                 uploadScope, files, Math.ceilDiv(task.getShardCount(), PAGE_PARTITION_COUNT) + stateWriterCount);
     }
 
+    static int getStatePartition(int shard) {
+        return shard % PARTITION_COUNT;
+    }
+
+    static int getPagePartition(int shard) {
+        return PARTITION_COUNT - PAGE_PARTITION_COUNT + shard % PAGE_PARTITION_COUNT;
+    }
+
     private Target createTarget(int ownerId, String suffix) {
         return new Target(
-                ownerId, task.shard() % PARTITION_COUNT, task.id().generation() + "." + task.shard() + "." + suffix);
+                ownerId, getStatePartition(task.shard()), task.id().generation() + "." + task.shard() + "." + suffix);
     }
 
     private Target createPageTarget(int ownerId, String suffix) {
-        int partition = PARTITION_COUNT - PAGE_PARTITION_COUNT + task.shard() % PAGE_PARTITION_COUNT;
-        return new Target(ownerId, partition, createTarget(ownerId, suffix).name());
+        return new Target(
+                ownerId,
+                getPagePartition(task.shard()),
+                createTarget(ownerId, suffix).name());
     }
 }

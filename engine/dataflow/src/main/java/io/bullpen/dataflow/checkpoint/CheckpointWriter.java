@@ -27,7 +27,7 @@ final class CheckpointWriter {
 
     private final CheckpointStorage storage;
     private final Scope scope;
-    private final LogWriter writer;
+    private final @Nullable LogWriter writer;
     private final long maxBufferBytes;
     private @Nullable CompletableFuture<String> clusterPrefix;
 
@@ -38,8 +38,8 @@ final class CheckpointWriter {
         }
     }
 
-    /** {@code maxBufferBytes} bounds the bytes in flight. */
-    CheckpointWriter(CheckpointStorage storage, Scope scope, LogWriter writer, long maxBufferBytes) {
+    /** {@code maxBufferBytes} bounds the bytes in flight. {@code writer} may be null if {@code storage} has a blob store. */
+    CheckpointWriter(CheckpointStorage storage, Scope scope, @Nullable LogWriter writer, long maxBufferBytes) {
         this.storage = storage;
         this.scope = scope;
         this.writer = writer;
@@ -111,9 +111,10 @@ final class CheckpointWriter {
     private CompletableFuture<OffsetRange> commitChunks(LogPartition partition, String name, List<ByteSlice> chunks) {
         return CompletableFuture.allOf()
                 .thenComposeAsync(
-                        _ -> writer.commit(chunks.stream()
-                                .map(chunk -> StoredFormat.CHECKPOINT.encodeRecords(partition, name, chunk))
-                                .toList()),
+                        _ -> Objects.requireNonNull(writer)
+                                .commit(chunks.stream()
+                                        .map(chunk -> StoredFormat.CHECKPOINT.encodeRecords(partition, name, chunk))
+                                        .toList()),
                         scope)
                 .thenApply(offsets -> Objects.requireNonNull(offsets.get(partition)));
     }

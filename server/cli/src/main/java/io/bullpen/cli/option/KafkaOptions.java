@@ -60,6 +60,11 @@ public final class KafkaOptions {
         return new Namespace(resolveAccess().prefix());
     }
 
+    /** Returns null unless the cluster is a local one with a {@code --state-url}. */
+    public @Nullable String findLocalStateUrl() throws IOException {
+        return resolveAccess().stateUrl();
+    }
+
     /** Returns a log service that can read every table, including those on other Kafka clusters, within {@code tableAccess}. */
     public LogService connectRoutingLog(TableAccessOption tableAccess) throws IOException, InterruptedException {
         return connectLog(tableAccess.resolveAccess(bootstrapServers == null ? resolveAccess() : null))

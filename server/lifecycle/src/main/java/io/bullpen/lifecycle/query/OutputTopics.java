@@ -14,6 +14,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
+import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and deletes the topics of results and side outputs. Only {@code PURGE} deletes a topic that has records. */
@@ -56,9 +58,7 @@ public final class OutputTopics {
 
     /** Creates the topic of {@code entry} again if it was deleted. */
     static CompletableFuture<Void> restoreResultTopic(ChangeContext context, QueryEntry entry) {
-        String retention = entry.options().get("retention");
-        Map<String, String> configuration =
-                buildConfiguration(retention == null ? null : QueryOptions.tryParseRetentionMillis(retention));
+        Map<String, String> configuration = buildResultConfiguration(entry);
         return context.log()
                 .describeTopic(entry.topic())
                 .thenCompose(existing -> existing.isPresent()
@@ -66,6 +66,27 @@ public final class OutputTopics {
                         : recordDeletion(context, entry)
                                 .thenCompose(_ -> createTopic(
                                         context, entry.topic(), entry.query().partitionCount(), configuration)));
+    }
+
+    /** Creates those result and side output topics of a restored {@code catalog} that do not exist. */
+    public static CompletableFuture<?> createMissingTopics(LogService log, Namespace namespace, Catalog catalog) {
+        Map<String, QueryEntry> lastVersions = new TreeMap<>();
+        catalog.queries().values().forEach(entry -> lastVersions.put(entry.topic(), entry));
+        return Futures.collectAll(Stream.concat(
+                        lastVersions.values().stream()
+                                .map(entry -> log.createTopic(
+                                        entry.topic(),
+                                        entry.query().partitionCount(),
+                                        buildResultConfiguration(entry))),
+                        catalog.streams().keySet().stream()
+                                .flatMap(table -> listSideOutputs(namespace, table).stream())
+                                .map(topic -> log.createTopic(topic, 1, buildConfiguration(UNLIMITED_RETENTION))))
+                .toList());
+    }
+
+    private static Map<String, String> buildResultConfiguration(QueryEntry entry) {
+        String retention = entry.options().get("retention");
+        return buildConfiguration(retention == null ? null : QueryOptions.tryParseRetentionMillis(retention));
     }
 
     /** Retention never lowers an end offset, so a topic that ends at 0 is not the one in which rows were committed. */
