@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class DistinctSketch extends AggregateState {
     private static final int REGISTER_COUNT = 1 << REGISTER_BITS;
     private static final int RANK_MASK = (1 << RANK_BITS) - 1;
-    private static final int MAX_SPARSE_COUNT = 256;
+    private static final int MAX_SPARSE_COUNT = 128;
     private static final double LN_2 = StrictMath.log(2);
 
     /** In a bounded frame, the number of rows by register and rank. */
@@ -69,7 +69,21 @@ final class DistinctSketch extends AggregateState {
 
     @Override
     public void addState(AggregateState other) {
-        ((DistinctSketch) other).visitEntries(this::addEntry);
+        DistinctSketch sketch = (DistinctSketch) other;
+        if (sketch.ranks.length == 0) {
+            sketch.visitEntries(this::addEntry);
+            return;
+        }
+        makeDense();
+        for (int register = 0; register < REGISTER_COUNT; register++) {
+            ranks[register] = (byte) Math.max(ranks[register], sketch.ranks[register]);
+        }
+        usedCount = 0;
+        weight = 0;
+        for (byte rank : ranks) {
+            usedCount += Integer.signum(rank);
+            weight += computeWeight(rank);
+        }
     }
 
     @Override
@@ -147,6 +161,12 @@ final class DistinctSketch extends AggregateState {
             sparse.add(index, register << RANK_BITS | rank);
         }
         if (sparse.size() > MAX_SPARSE_COUNT) {
+            makeDense();
+        }
+    }
+
+    private void makeDense() {
+        if (ranks.length == 0) {
             ranks = new byte[REGISTER_COUNT];
             sparse.forEach((int entry) -> ranks[entry >> RANK_BITS] = (byte) (entry & RANK_MASK));
             sparse.clear();
@@ -160,6 +180,6 @@ final class DistinctSketch extends AggregateState {
     }
 
     private static long computeWeight(int rank) {
-        return rank == 0 ? 0 : 1L << (MAX_RANK - rank);
+        return (1L << (MAX_RANK - rank)) & ((1L << MAX_RANK) - 1);
     }
 }
