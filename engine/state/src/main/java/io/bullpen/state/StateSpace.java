@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The named structures of one operator or key table. One thread at a time uses a space, and different spaces are independent.
@@ -35,6 +36,8 @@ public final class StateSpace implements AutoCloseable {
     private final List<StatePage> discardedPages = new ArrayList<>();
     private final LongArrayList scratchFrames = new LongArrayList();
     private final List<RecordTable> uncleanTables = new ArrayList<>();
+    private final List<Runnable> closeActions = new ArrayList<>(0);
+    private @Nullable HashIndex hashIndex;
     private boolean acquired;
     private boolean freed;
     private int ownerCount = 1;
@@ -71,6 +74,19 @@ public final class StateSpace implements AutoCloseable {
         return (EntryLog) openStructure(name, () -> new EntryLog(this, name));
     }
 
+    /** Returns the one index of this space, which starts empty in each process. */
+    public HashIndex getHashIndex() {
+        if (hashIndex == null) {
+            hashIndex = new HashIndex(this);
+        }
+        return hashIndex;
+    }
+
+    /** Runs {@code action} when the structures are freed, on any thread. */
+    public void addCloseAction(Runnable action) {
+        closeActions.add(action);
+    }
+
     public boolean hasStructure(String name) {
         return structures.containsKey(name);
     }
@@ -98,7 +114,7 @@ public final class StateSpace implements AutoCloseable {
         return byteCount;
     }
 
-    /** Returns the part of {@link #getLiveBytes} that cannot be evicted: the directories of the tables. */
+    /** Returns the part of {@link #getLiveBytes} that cannot be evicted: the directories of the tables, and the index. */
     public long getPinnedBytes() {
         return pinnedBytes;
     }
@@ -264,6 +280,10 @@ public final class StateSpace implements AutoCloseable {
         if (!freed) {
             freed = true;
             structures.values().forEach(PagedStructure::discardContents);
+            if (hashIndex != null) {
+                hashIndex.freeSegments();
+            }
+            closeActions.forEach(Runnable::run);
             uncleanTables.clear();
             store.removeSpace(this);
         }

@@ -99,7 +99,7 @@ public abstract class WholeKeyOperator implements KeyedOperator {
     final void defineKeyColumns(List<ColumnReference> columns) {
         for (ColumnReference column : columns) {
             int keyIndex = columns.indexOf(column);
-            output.defineKey(column, () -> getState().getKeys().getColumn(keyIndex));
+            output.defineKey(column, () -> getState().getKeys(), keyIndex);
         }
     }
 

@@ -6,6 +6,7 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.state.KeyTable;
 import io.bullpen.runtime.state.RowFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -62,9 +63,9 @@ final class WindowOutput {
         });
     }
 
-    /** Defines a column as the value of each result's key ID in {@code keyColumn}. */
-    void defineKey(ColumnReference column, Supplier<Vector> keyColumn) {
-        defineColumn(column, target -> target.gather(keyColumn.get(), keyIds.elements(), size()));
+    /** Defines a column as column {@code keyIndex} of each result's key in {@code keys}. */
+    void defineKey(ColumnReference column, Supplier<KeyTable> keys, int keyIndex) {
+        defineColumn(column, target -> keys.get().gatherColumn(keyIndex, keyIds.elements(), size(), target));
     }
 
     /** Defines {@code columns} as the fields of each result's row, which has {@code format}. */

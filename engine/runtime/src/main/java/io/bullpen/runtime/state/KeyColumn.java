@@ -125,8 +125,9 @@ final class KeyColumn {
         }
     }
 
-    long getRetainedBytes() {
-        return (long) stored.getWords().length * Long.BYTES + (interner == null ? 0 : interner.getRetainedBytes());
+    long getKeyBytes() {
+        return stored.getArrayBytes()
+                + (interner == null ? 0 : interner.getDictionary().getRetainedBytes());
     }
 
     /** Returns false if words alone tell marks apart, as the codes of an interner do. */

@@ -17,7 +17,7 @@ import java.util.Set;
 /** Everything of one operator that a checkpoint stores: a header, a key table and named structures. One thread at a time uses it. */
 public final class OperatorState implements AutoCloseable {
     private final StateSpace space;
-    private final Map<String, KeyJournal> valueTables = new LinkedHashMap<>();
+    private final Map<String, KeyTable> valueTables = new LinkedHashMap<>();
     private final Set<String> unopenedNames = new HashSet<>();
     private StoredKeys keys;
     private ByteSlice header;
@@ -81,11 +81,13 @@ public final class OperatorState implements AutoCloseable {
 
     /** Returns a table of this operator alone, which gives values stable IDs. Its user frees them with {@link KeyTable#retainIds}. */
     public KeyTable openValueTable(String name, List<SqlType> types) {
-        EntryLog log = space.openLog(name);
+        RecordTable records = space.openTable(name);
         unopenedNames.remove(name);
-        return valueTables
-                .computeIfAbsent(name, _ -> new KeyJournal(log, types))
-                .getTable();
+        return valueTables.computeIfAbsent(name, _ -> {
+            KeyTable table = new KeyTable(types, /* shared= */ true, new KeyRecords(records));
+            table.loadKeys();
+            return table;
+        });
     }
 
     public boolean hasStructure(String name) {
@@ -117,8 +119,8 @@ public final class OperatorState implements AutoCloseable {
 
     /** Returns the directory of two spaces: that of the key table, and that of the structures. */
     public ByteSlice freezeSpaces(StateFreezer freezer) {
-        keys.writeNewKeys(0);
-        valueTables.values().forEach(journal -> journal.writeNewKeys(0));
+        keys.writeNewKeys();
+        valueTables.values().forEach(KeyTable::writeNewKeys);
         return freezer.freezeSpaces(List.of(keys.getSpace(), space));
     }
 
@@ -135,8 +137,8 @@ public final class OperatorState implements AutoCloseable {
     /** Returns the heap of the value tables. */
     public long getHeapBytes() {
         long byteCount = 0;
-        for (KeyJournal journal : valueTables.values()) {
-            byteCount += journal.getTable().getRetainedBytes();
+        for (KeyTable table : valueTables.values()) {
+            byteCount += table.getRetainedBytes();
         }
         return byteCount;
     }

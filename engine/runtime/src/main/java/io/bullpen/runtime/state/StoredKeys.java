@@ -1,18 +1,37 @@
 package io.bullpen.runtime.state;
 
 import io.bullpen.data.SqlType;
+import io.bullpen.state.MemoryAccount;
 import io.bullpen.state.StateSpace;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A key table with a space of its own, so that several {@link OperatorState}s can share it. They run on one thread at a time. */
+/**
+ * A key table with a space of its own, so that several {@link OperatorState}s can share it. They run on one thread at a time.
+ * It reserves the table's heap, and pages a table that has too much of it.
+ */
 public final class StoredKeys implements AutoCloseable {
-    private static final String LOG_NAME = "keys";
+    private static final String TABLE_NAME = "keys";
 
     /** Writing this many keys takes about a millisecond. */
     private static final int MAX_UNWRITTEN_KEY_COUNT = 1 << 14;
+
+    /** The arrays of a larger table would take more than a few milliseconds to double. */
+    private static final long MAX_HEAP_BYTES = 32 << 20;
+
+    /** The keys on the heap may take this fraction of a thread's share, or the next while the account is nearly full. */
+    private static final int HEAP_DIVISOR = 4;
+
+    private static final int SHORT_HEAP_DIVISOR = 64;
+    private static final int MIN_FREE_DIVISOR = 4;
+
+    /** An empty table has nearly this size. */
+    private static final long MIN_HEAP_BYTES = 1 << 12;
+
+    /** What a key needs on the heap beyond twice its record, at most. */
+    private static final int HEAP_BYTES_PER_KEY = 48;
 
     /** A table is swept when it has grown by this fraction of a thread's share of the heap, and has doubled. */
     private static final int SWEEP_DIVISOR = 256;
@@ -20,30 +39,45 @@ public final class StoredKeys implements AutoCloseable {
     private static final long MAX_UNSWEPT_BYTES = 2 << 20;
 
     private final StateSpace space;
-    private final KeyJournal journal;
+    private final MemoryAccount.Reservation reservation;
+    private final KeyRecords records;
+    private final KeyTable table;
     private final List<Consumer<BitSet>> markers = new ArrayList<>();
-    private final long minGrowthBytes;
+    private long reservedBytes;
     private int sweptKeyCount;
     private long sweptBytes;
 
     /** Takes over a reference to {@code space}, and reads the keys that it has. */
     public StoredKeys(StateSpace space, List<SqlType> types) {
         this.space = space;
+        reservation = space.getStore().getReservation();
         try {
-            journal = new KeyJournal(space.openLog(LOG_NAME), types);
+            records = new KeyRecords(space.openTable(TABLE_NAME));
+            table = new KeyTable(types, /* shared= */ true, records);
+            if (fitsHeap(1)) {
+                table.loadKeys();
+            } else {
+                table.pageKeys(space);
+            }
         } finally {
             space.abandonAddresses();
         }
-        minGrowthBytes =
-                Math.min(MAX_UNSWEPT_BYTES, space.getStore().getReservation().getThreadShareBytes() / SWEEP_DIVISOR);
+        table.setGrowthListener(this::limitHeap);
+        space.addCloseAction(() -> reservation.addBytes(-reservedBytes));
+        reserveHeap();
     }
 
     public KeyTable getTable() {
-        return journal.getTable();
+        return table;
     }
 
     public StateSpace getSpace() {
         return space;
+    }
+
+    /** Returns the size of the keys. Those that are both on the heap and in records count once. */
+    public long getRetainedBytes() {
+        return table.isPaged() ? space.getLiveBytes() : table.getResidentKeys().getKeyBytes();
     }
 
     /** Adds a user, which sets the bits of the IDs that it needs. */
@@ -59,28 +93,29 @@ public final class StoredKeys implements AutoCloseable {
         return markers.size();
     }
 
-    /** Frees unused IDs if the table has doubled, and writes most new keys, so that no checkpoint pauses for them. It is called between steps. */
+    /** Frees unused IDs if the table has doubled, and writes new keys, so that no checkpoint pauses for many. It is called between steps. */
     public void maintainTable() {
-        KeyTable table = getTable();
-        if (table.countKeys() >= 2L * sweptKeyCount && table.getRetainedBytes() >= sweptBytes + minGrowthBytes) {
-            BitSet liveIds = new BitSet();
-            markers.forEach(marker -> marker.accept(liveIds));
-            // Building the table again costs as much as adding its keys.
-            if (liveIds.cardinality() < table.countKeys() / 4 * 3) {
-                table.retainIds(liveIds);
-            }
-            sweptKeyCount = table.countKeys();
-            sweptBytes = table.getRetainedBytes();
+        long minGrowthBytes = Math.min(MAX_UNSWEPT_BYTES, reservation.getThreadShareBytes() / SWEEP_DIVISOR);
+        if (table.countKeys() >= 2L * sweptKeyCount && getRetainedBytes() >= sweptBytes + minGrowthBytes) {
+            useSpace(this::sweepTable);
         }
-        writeNewKeys(MAX_UNWRITTEN_KEY_COUNT);
+        if (table.countUnwrittenKeys() > MAX_UNWRITTEN_KEY_COUNT) {
+            writeNewKeys();
+        }
+        limitHeap();
     }
 
     /** Returns a table in which the same keys have the same IDs. */
     public StoredKeys copyKeys() {
-        StoredKeys copy =
-                new StoredKeys(space.getStore().createSpace(), getTable().getTypes());
-        copy.getTable().restoreKeys(getTable(), getTable().listIds());
-        return copy;
+        StateSpace copy = space.getStore().createSpace();
+        KeyRecords copiedRecords = new KeyRecords(copy.openTable(TABLE_NAME));
+        table.forEachBatch((ids, keys) -> {
+            for (int row = 0; row < ids.length; row++) {
+                copiedRecords.writeRecord(ids[row], copiedRecords.encodeKey(keys, row));
+            }
+            copy.releaseAddresses();
+        });
+        return new StoredKeys(copy, table.getTypes());
     }
 
     /** Adds an owner, and returns this table. */
@@ -95,9 +130,55 @@ public final class StoredKeys implements AutoCloseable {
         space.close();
     }
 
-    void writeNewKeys(int maxRemainingCount) {
+    void writeNewKeys() {
+        useSpace(table::writeNewKeys);
+    }
+
+    private void sweepTable() {
+        BitSet liveIds = new BitSet();
+        markers.forEach(marker -> marker.accept(liveIds));
+        // Building the table again costs as much as adding its keys.
+        if (liveIds.cardinality() < table.countKeys() / 4 * 3) {
+            table.retainIds(liveIds);
+            if (table.isPaged() && fitsHeap(4)) {
+                table.loadKeys();
+            }
+        }
+        sweptKeyCount = table.countKeys();
+        sweptBytes = getRetainedBytes();
+    }
+
+    private void limitHeap() {
+        reserveHeap();
+        if (table.getResidentKeys().getKeyBytes() > getMaxHeapBytes()) {
+            useSpace(() -> table.pageKeys(space));
+            reserveHeap();
+        }
+    }
+
+    /** Returns true if the heap has room for {@code factor} times the keys of the records. */
+    private boolean fitsHeap(int factor) {
+        return factor * (2 * records.getLiveBytes() + (long) HEAP_BYTES_PER_KEY * table.countKeys())
+                <= getMaxHeapBytes();
+    }
+
+    private long getMaxHeapBytes() {
+        boolean nearlyFull = reservation.getFreeBytes() < reservation.getLimitBytes() / MIN_FREE_DIVISOR;
+        return Math.clamp(
+                reservation.getThreadShareBytes() / (nearlyFull ? SHORT_HEAP_DIVISOR : HEAP_DIVISOR),
+                MIN_HEAP_BYTES,
+                MAX_HEAP_BYTES);
+    }
+
+    private void reserveHeap() {
+        long byteCount = table.getRetainedBytes();
+        reservation.addBytes(byteCount - reservedBytes);
+        reservedBytes = byteCount;
+    }
+
+    private void useSpace(Runnable action) {
         try {
-            journal.writeNewKeys(maxRemainingCount);
+            action.run();
             space.releaseAddresses();
         } finally {
             space.abandonAddresses();

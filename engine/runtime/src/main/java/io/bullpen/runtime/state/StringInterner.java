@@ -16,8 +16,6 @@ public final class StringInterner {
     /** Occurs in no UTF-8 text, so the entry of a mark never equals a value. */
     private static final byte MARK_PREFIX = (byte) 0xFF;
 
-    private static final int ENTRY_OVERHEAD_BYTES = 32;
-
     private final StringDictionary dictionary = new StringDictionary();
     private final byte[] markEntry = {MARK_PREFIX, Vector.PRESENT};
     private int markCode;
@@ -69,9 +67,12 @@ public final class StringInterner {
     }
 
     public long getRetainedBytes() {
-        return dictionary.getBytes().length
-                + (long) dictionary.size() * ENTRY_OVERHEAD_BYTES
-                + (long) cachedCodes.length * Integer.BYTES;
+        return dictionary.getRetainedBytes() + getCacheBytes();
+    }
+
+    /** Returns the memory that grows with the input dictionary. */
+    long getCacheBytes() {
+        return (long) cachedCodes.length * Integer.BYTES;
     }
 
     private void switchSource(StringDictionary source) {

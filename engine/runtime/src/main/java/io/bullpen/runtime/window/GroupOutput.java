@@ -32,7 +32,7 @@ final class GroupOutput {
             defineColumn(
                     keyColumns.get(i).toReference(),
                     (groups, target) ->
-                            target.gather(table.getKeys().getColumn(keyIndex), groups.getKeyIds(), groups.size()));
+                            table.getKeys().gatherColumn(keyIndex, groups.getKeyIds(), groups.size(), target));
         }
         defineColumn(PhysicalOperator.TIME, (groups, target) -> target.fillRows(groups.size(), timeNanos));
         defineColumn(PhysicalOperator.SEQUENCE, (groups, target) -> target.fillRows(groups.size(), SEQUENCE));

@@ -7,9 +7,11 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
-import io.bullpen.state.EntryLog;
+import io.bullpen.state.DiskAccount;
+import io.bullpen.state.MemoryAccount;
 import io.bullpen.state.StateSpace;
 import io.bullpen.state.StateStore;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -20,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -37,16 +40,39 @@ class KeyTableTest {
                 List.of(SqlType.INT, SqlType.ofDecimal(30, 0)));
     }
 
+    /** Several pairs of this many keys have equal 32-bit hashes. */
+    @Test
+    void keepsMoreKeysThanFitTheMemory(@TempDir Path directory) {
+        int keyCount = 400_000;
+        int rowCount = 1000;
+        MemoryAccount account = new MemoryAccount(1 << 20, 16 << 20, 1);
+        try (StateStore store = new StateStore(account, new DiskAccount(directory, 1))) {
+            KeyTable table = new StoredKeys(store.createSpace(), List.of(SqlType.VARCHAR)).getTable();
+            for (int start = 0; start < 2 * keyCount; start += rowCount) {
+                int[] expectedIds = IntStream.range(start % keyCount, start % keyCount + rowCount)
+                        .toArray();
+                List<String> names = Arrays.stream(expectedIds)
+                        .mapToObj(id -> "a name of some length, number " + id)
+                        .toList();
+                int[] ids = new int[rowCount];
+                table.internKeys(new Vector[] {Vector.of(SqlType.VARCHAR, names)}, rowCount, ids);
+                assertThat(ids).isEqualTo(expectedIds);
+                assertThat(table.gatherKeys(ids, 1)[0].getObject(0)).isEqualTo(names.getFirst());
+                assertThat(store.getReservation().getReservedBytes()).isLessThan(1 << 19);
+            }
+            assertThat(store.getFile().getUsedBytes()).isPositive();
+        }
+    }
+
     @ParameterizedTest
     @MethodSource("listKeyTypes")
-    void keepsIdsAcrossSweepsAndRestores(List<SqlType> types) {
+    void keepsIdsAcrossSweepsPagingAndRestores(List<SqlType> types) {
         StateSpace space = StateStore.createUnlimited().createSpace();
-        EntryLog log = space.openLog("keys");
-        KeyJournal journal = new KeyJournal(log, types);
+        KeyRecords records = new KeyRecords(space.openTable("keys"));
+        KeyTable table = new KeyTable(types, true, records);
         Map<List<Object>, Integer> expectedIds = new HashMap<>();
         int maxKeyCount = 0;
         for (int batch = 1; batch <= 200; batch++) {
-            KeyTable table = journal.getTable();
             int rowCount = random.nextInt(1, 100);
             Vector[] keys = drawKeys(types, rowCount);
             int[] keyIds = new int[rowCount];
@@ -65,12 +91,15 @@ class KeyTableTest {
                 expectedIds.values().forEach(liveIds::set);
                 table.retainIds(liveIds);
             }
-            journal.writeNewKeys(random.nextInt(3) * 50);
-            if (random.nextInt(5) == 0) {
-                journal.writeNewKeys(0);
-                journal = new KeyJournal(log, types);
+            if (random.nextInt(8) == 0) {
+                table.pageKeys(space);
+            } else if (random.nextInt(8) == 0) {
+                table.writeNewKeys();
+                space.getHashIndex().clear();
+                table = random.nextBoolean() ? table : new KeyTable(types, true, records);
+                table.loadKeys();
             }
-            assertThat(journal.getTable().listIds())
+            assertThat(table.listIds())
                     .isEqualTo(expectedIds.values().stream()
                             .mapToInt(id -> id)
                             .sorted()

@@ -87,7 +87,7 @@ public final class GraphMemory {
     KeyDomain getKeyDomain(NodeOutput input, List<Expression> keys) {
         return domains.computeIfAbsent(
                 new DomainId(input.getScope().getPool(), input.getStageIndex(), keys),
-                _ -> new KeyDomain(this, keys.stream().map(Expression::type).toList()));
+                _ -> new KeyDomain(keys.stream().map(Expression::type).toList()));
     }
 
     /** Returns true unless {@code keys} belong to another domain than {@code domain}. */

@@ -4,9 +4,9 @@ import io.bullpen.data.SqlType;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.state.StoredKeys;
 import io.bullpen.state.StateStore;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,17 +14,14 @@ import org.jspecify.annotations.Nullable;
  * one. A node that arrives with a large state keeps the table that it has.
  */
 final class KeyDomain {
-    private final GraphMemory memory;
     private final List<SqlType> types;
 
-    /** The heap that is reserved for each table. */
-    private final Map<StoredKeys, Long> reservedBytes = new LinkedHashMap<>();
+    private final Set<StoredKeys> tables = new LinkedHashSet<>();
 
     private @Nullable StoredKeys preferred;
     private @Nullable Step currentStep;
 
-    KeyDomain(GraphMemory memory, List<SqlType> types) {
-        this.memory = memory;
+    KeyDomain(List<SqlType> types) {
         this.types = types;
     }
 
@@ -40,7 +37,7 @@ final class KeyDomain {
 
     /** Notes that a node has added its marker to {@code keys}. */
     void addUser(StoredKeys keys) {
-        reservedBytes.putIfAbsent(keys, 0L);
+        tables.add(keys);
         if (preferred == null || keys.countMarkers() > preferred.countMarkers()) {
             preferred = keys;
         }
@@ -50,11 +47,7 @@ final class KeyDomain {
     void beginStep(Step step) {
         if (!step.equals(currentStep)) {
             currentStep = step;
-            reservedBytes.replaceAll((keys, byteCount) -> {
-                keys.maintainTable();
-                memory.addHeapBytes(keys.getTable().getRetainedBytes() - byteCount);
-                return keys.getTable().getRetainedBytes();
-            });
+            tables.forEach(StoredKeys::maintainTable);
         }
     }
 }

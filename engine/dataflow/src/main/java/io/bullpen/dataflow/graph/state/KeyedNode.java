@@ -108,7 +108,11 @@ public final class KeyedNode implements StatefulNode {
 
     @Override
     public long getPinnedBytes() {
-        return state == null ? 0 : state.getPinnedBytes() + measureHeapBytes() + getKeyShareBytes(state);
+        return state == null
+                ? 0
+                : state.getPinnedBytes()
+                        + state.getStoredKeys().getSpace().getPinnedBytes()
+                                / state.getStoredKeys().countMarkers();
     }
 
     @Override
@@ -347,6 +351,6 @@ public final class KeyedNode implements StatefulNode {
     }
 
     private static long getKeyShareBytes(OperatorState state) {
-        return state.getKeys().getRetainedBytes() / state.getStoredKeys().countMarkers();
+        return state.getStoredKeys().getRetainedBytes() / state.getStoredKeys().countMarkers();
     }
 }
