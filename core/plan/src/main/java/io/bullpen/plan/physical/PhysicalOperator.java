@@ -8,6 +8,7 @@ import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.OverCall;
+import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.logical.JoinRange;
@@ -195,6 +196,7 @@ public sealed interface PhysicalOperator {
      * Combines the partial aggregates with the calls' names, and emits final windows in the order of their ends.
      *
      * @param ordered true if the partial aggregates come from an ordered {@link PaneAggregate} of the same stage
+     * @param pane if not null, the input is that of this operator, which the graph has moved into the merge
      */
     record WindowMerge(
             Window window,
@@ -203,7 +205,8 @@ public sealed interface PhysicalOperator {
             ColumnReference windowEnd,
             List<AggregateCall> calls,
             Routing placement,
-            boolean ordered)
+            boolean ordered,
+            @Nullable PaneAggregate pane)
             implements Stateful {
         public WindowMerge(
                 Window window,
@@ -212,7 +215,7 @@ public sealed interface PhysicalOperator {
                 ColumnReference windowEnd,
                 List<AggregateCall> calls,
                 Routing placement) {
-            this(window, keys, windowStart, windowEnd, calls, placement, false);
+            this(window, keys, windowStart, windowEnd, calls, placement, false, null);
         }
 
         @Override
@@ -221,7 +224,11 @@ public sealed interface PhysicalOperator {
         }
 
         public WindowMerge withOrderedInput() {
-            return new WindowMerge(window, keys, windowStart, windowEnd, calls, placement, true);
+            return new WindowMerge(window, keys, windowStart, windowEnd, calls, placement, true, pane);
+        }
+
+        public WindowMerge withPane(PaneAggregate fusedPane) {
+            return new WindowMerge(window, keys, windowStart, windowEnd, calls, placement, ordered, fusedPane);
         }
     }
 

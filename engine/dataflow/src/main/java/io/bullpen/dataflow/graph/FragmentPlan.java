@@ -70,6 +70,7 @@ final class FragmentPlan {
 
     private static boolean aggregatesRows(PhysicalOperator operator) {
         return operator instanceof PhysicalOperator.PaneAggregate
+                || operator instanceof PhysicalOperator.WindowMerge
                 || operator instanceof PhysicalOperator.RankFilter
                 || operator instanceof TopRows
                 || operator instanceof SessionGroups;

@@ -70,7 +70,8 @@ public final class OperatorGraph implements TaskGraph {
 
     /** Returns a graph with empty state. {@code referenceRows} holds every table that {@code plan} joins, by name. */
     public static TaskGraph create(PhysicalPlan plan, Map<String, ReferenceRows> referenceRows, GraphContext context) {
-        return new OperatorGraph(new GraphBuilder(plan, referenceRows, context, null).buildGraph());
+        return new OperatorGraph(
+                new GraphBuilder(PaneFusion.fusePanes(plan), referenceRows, context, null).buildGraph());
     }
 
     @Override
@@ -166,7 +167,8 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public TaskGraph switchPlan(PhysicalPlan plan, Map<String, ReferenceRows> referenceRows) {
-        return new OperatorGraph(new GraphBuilder(plan, referenceRows, parts.context(), parts).buildGraph());
+        return new OperatorGraph(
+                new GraphBuilder(PaneFusion.fusePanes(plan), referenceRows, parts.context(), parts).buildGraph());
     }
 
     @Override

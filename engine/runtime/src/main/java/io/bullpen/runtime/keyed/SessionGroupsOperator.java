@@ -180,7 +180,7 @@ final class SessionGroupsOperator extends WholeKeyOperator {
         ByteReader section = block.sections().findSection(List.of("$groups")).orElseThrow();
         aggregates
                 .getCodec(AggregateTable.Scope.ALL)
-                .getDecoder(GroupLayout.readFrom(section))
+                .createLegacyDecoder(GroupLayout.readFrom(section))
                 .readGroups(
                         section,
                         block.writtenCount(),

@@ -1,6 +1,7 @@
 package io.bullpen.runtime.window;
 
 import io.bullpen.runtime.window.aggregate.AggregateTable;
+import io.bullpen.runtime.window.aggregate.GroupedRows;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntIterators;
@@ -81,11 +82,43 @@ final class GroupIndex {
         return slot < denseGroups.length ? denseGroups[slot] : AggregateTable.EMPTY_GROUP;
     }
 
-    void addGroup(int keyId, int group) {
-        if (size == keyIds.length) {
-            keyIds = IntArrays.grow(keyIds, size + 1);
-            groups = Arrays.copyOf(groups, keyIds.length);
+    /**
+     * Writes the groups of the elements of {@code batch} that {@code indexes} lists at [start, end). New keys get consecutive groups from
+     * {@code firstGroup}, without a branch. Returns {@code end}, or the first index whose key is beyond the array.
+     */
+    int addDenseGroups(int[] rowKeyIds, GroupedRows batch, int[] indexes, int start, int end, int firstGroup) {
+        reserveEntries(end - start);
+        int[] rows = batch.rows();
+        int[] rowGroups = batch.groups();
+        int[] dense = denseGroups;
+        int[] addedKeyIds = keyIds;
+        int firstSlotKeyId = firstKeyId;
+        int groupOffset = firstGroup - size;
+        int newSize = size;
+        int next = start;
+        for (; next < end; next++) {
+            int index = indexes[next];
+            int keyId = rowKeyIds[rows[index]];
+            int slot = keyId - firstSlotKeyId;
+            if (slot >= dense.length) {
+                break;
+            }
+            int isNew = (dense[slot] - 1) >>> 31;
+            int group = dense[slot] | ((groupOffset + newSize) & -isNew);
+            dense[slot] = group;
+            rowGroups[index] = group;
+            addedKeyIds[newSize] = keyId;
+            newSize += isNew;
         }
+        for (int i = size; i < newSize; i++) {
+            groups[i] = groupOffset + i;
+        }
+        size = newSize;
+        return next;
+    }
+
+    void addGroup(int keyId, int group) {
+        reserveEntries(1);
         keyIds[size] = keyId;
         groups[size++] = group;
         putEntry(keyId, group);
@@ -121,6 +154,13 @@ final class GroupIndex {
     long getRetainedBytes() {
         return ((long) denseGroups.length + keyIds.length + groups.length) * Integer.BYTES
                 + (sparseGroups == null ? 0 : sparseGroups.size() * SPARSE_ENTRY_BYTES);
+    }
+
+    private void reserveEntries(int addedCount) {
+        if (size + addedCount > keyIds.length) {
+            keyIds = IntArrays.grow(keyIds, size + addedCount);
+            groups = Arrays.copyOf(groups, keyIds.length);
+        }
     }
 
     private void putEntry(int keyId, int group) {

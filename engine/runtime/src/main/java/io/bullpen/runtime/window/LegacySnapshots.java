@@ -56,8 +56,9 @@ final class LegacySnapshots {
                             .formatted(version, VERSION));
         }
         long emittedIndex = source.readVarint();
-        GroupCodec.Decoder decoder =
-                table.getAggregates().getCodec(AggregateTable.Scope.ALL).getDecoder(GroupLayout.readFrom(source));
+        GroupCodec.Decoder decoder = table.getAggregates()
+                .getCodec(AggregateTable.Scope.ALL)
+                .createLegacyDecoder(GroupLayout.readFrom(source));
         long paneIndex = 0;
         for (int remaining = source.readVarintAsInt(); remaining > 0; remaining--) {
             paneIndex += source.readVarint();

@@ -17,6 +17,7 @@ import java.util.function.LongConsumer;
  */
 final class Pane {
     private static final long OVERHEAD_BYTES = 320;
+    private static final int MAX_MISSING_COUNT = 256;
 
     private final long index;
     private final AggregateTable aggregates;
@@ -109,11 +110,31 @@ final class Pane {
             rowGroups[i] = groups.findDenseGroup(keyIds[rows[i]]);
             signBits |= rowGroups[i] - 1;
         }
-        for (int start = 0; signBits < 0 && start < batch.size(); start += Long.SIZE) {
-            long missing = selectMissingGroups(rowGroups, start, Math.min(start + Long.SIZE, batch.size()));
-            for (; missing != 0; missing &= missing - 1) {
-                int i = start + Long.numberOfTrailingZeros(missing);
-                rowGroups[i] = getOrCreateGroup(keyIds[rows[i]]);
+        if (signBits < 0) {
+            createMissingGroups(keyIds, batch);
+        }
+    }
+
+    private void createMissingGroups(int[] keyIds, GroupedRows batch) {
+        int[] rows = batch.rows();
+        int[] rowGroups = batch.groups();
+        int[] missing = new int[Math.min(batch.size(), MAX_MISSING_COUNT) + 1];
+        for (int start = 0; start < batch.size(); start += MAX_MISSING_COUNT) {
+            int missingCount = 0;
+            for (int i = start, end = Math.min(start + MAX_MISSING_COUNT, batch.size()); i < end; i++) {
+                missing[missingCount] = i;
+                missingCount += (rowGroups[i] - 1) >>> 31;
+            }
+            for (int next = 0; next < missingCount; ) {
+                int firstGroup = aggregates.findFreeGroup();
+                int end = next + Math.min(missingCount - next, aggregates.countFreeGroups());
+                int previousSize = groups.size();
+                next = groups.addDenseGroups(keyIds, batch, missing, next, end, firstGroup);
+                aggregates.allocateGroups(groups.size() - previousSize);
+                if (next < end) {
+                    rowGroups[missing[next]] = getOrCreateGroup(keyIds[rows[missing[next]]]);
+                    next++;
+                }
             }
         }
     }
@@ -136,15 +157,6 @@ final class Pane {
         groups.clear();
         reportSize(0);
         return groups;
-    }
-
-    /** Returns a bit for each element in [start, end) that is {@link AggregateTable#EMPTY_GROUP}. */
-    private static long selectMissingGroups(int[] rowGroups, int start, int end) {
-        long bits = 0;
-        for (int i = end - 1; i >= start; i--) {
-            bits = (bits << 1) + ((rowGroups[i] - 1) >>> 31);
-        }
-        return bits;
     }
 
     private void reportSize(long byteCount) {

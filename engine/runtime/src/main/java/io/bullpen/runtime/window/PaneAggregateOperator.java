@@ -1,16 +1,13 @@
 package io.bullpen.runtime.window;
 
 import io.bullpen.data.Position;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.InputBinder;
-import io.bullpen.runtime.Origin;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.state.KeyTable;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
-import java.util.List;
 
 /**
  * Runs {@link PhysicalOperator.PaneAggregate}. The rows of a step may arrive in any order. Partial aggregates leave only at the end
@@ -25,8 +22,7 @@ public final class PaneAggregateOperator extends PaneOperator {
     static final int MAX_RETAINED_ROW_COUNT = 1 << 19;
 
     private final SharedKeyTable sharedKeys;
-    private final SelectionGrouper selectedRows;
-    private final RowGrouper copiedRows;
+    private final PaneInput input;
     private boolean emitsEarly = true;
 
     /** The number of rows since a pane was last emitted. */
@@ -38,18 +34,7 @@ public final class PaneAggregateOperator extends PaneOperator {
         TimeGrid grid = new TimeGrid(plan.paneNanos(), 0, null);
         super(new PaneTable(grid, keys.getCurrentTable(0), aggregates), plan.keys(), downstream);
         sharedKeys = keys;
-        Origin origin = binder.getOrigin();
-        List<Expression> keyExpressions = listExpressions(plan.keys());
-        selectedRows = new SelectionGrouper(
-                table,
-                keyExpressions,
-                origin,
-                plan.combining() ? aggregates.bindPartials(origin.getScope()) : aggregates.bindRuns(origin.getScope()));
-        copiedRows = new RowGrouper(
-                table,
-                keyExpressions,
-                binder,
-                plan.combining() ? aggregates.bindPartials(binder) : aggregates.bindValues(binder));
+        input = new PaneInput(table, plan.keys(), plan.combining(), binder);
         aggregates.getPartialVectors().forEach(output::exposeVector);
     }
 
@@ -61,9 +46,7 @@ public final class PaneAggregateOperator extends PaneOperator {
     @Override
     public void acceptBatch(int rowCount) {
         addedRowCount += rowCount;
-        if (!selectedRows.tryAddBatch(rowCount)) {
-            copiedRows.addBatch(rowCount);
-        }
+        input.addBatch(rowCount);
     }
 
     @Override

@@ -1,7 +1,6 @@
 package io.bullpen.runtime.window;
 
 import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
@@ -17,10 +16,6 @@ abstract sealed class PaneOperator implements Operator permits PaneAggregateOper
     PaneOperator(PaneTable table, List<NamedExpression> keys, BatchConsumer downstream) {
         this.table = table;
         output = new GroupOutput(keys, table, downstream);
-    }
-
-    static List<Expression> listExpressions(List<NamedExpression> keys) {
-        return keys.stream().map(NamedExpression::expression).toList();
     }
 
     @Override

@@ -4,16 +4,15 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
-import io.bullpen.data.SqlType;
-import io.bullpen.data.Vector;
 import io.bullpen.runtime.state.OperatorState;
-import io.bullpen.runtime.state.VectorCodec;
 import io.bullpen.runtime.window.aggregate.AggregateTable;
 import io.bullpen.runtime.window.aggregate.AggregateTable.Scope;
+import io.bullpen.runtime.window.aggregate.ColumnCodec;
 import io.bullpen.runtime.window.aggregate.GroupCodec;
 import io.bullpen.runtime.window.aggregate.GroupedRows;
 import io.bullpen.state.EntryLog;
 import io.bullpen.state.Memory;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
@@ -26,7 +25,7 @@ import java.util.Objects;
  * Writes groups to {@link Segment}s, and merges segments into temporary panes.
  *
  * <pre>
- * segment: | for each batch: group count: varint | key IDs, as by VectorCodec | groups, as by GroupCodec |
+ * segment: | for each batch: group count: varint | key IDs, as words of ColumnCodec | groups, as by GroupCodec |
  * </pre>
  */
 final class SegmentLogs {
@@ -38,7 +37,7 @@ final class SegmentLogs {
     private final OperatorState state;
     private final AggregateTable aggregates;
     private final Map<Segment.Kind, EntryLog> logs = new EnumMap<>(Segment.Kind.class);
-    private final Vector keyIdColumn = new Vector(SqlType.INT);
+    private long[] words = {};
     private ByteWriter buffer = new ByteWriter();
     private GroupIndex spareIndex = new GroupIndex();
     private long paneBytes;
@@ -80,12 +79,11 @@ final class SegmentLogs {
         int groupCount = 0;
         for (GroupBatch batch : batches) {
             buffer.writeVarint(batch.size());
-            keyIdColumn.reset(batch.size());
-            long[] words = keyIdColumn.getWords();
+            words = LongArrays.grow(words, batch.size(), 0);
             for (int i = 0; i < batch.size(); i++) {
                 words[i] = batch.getKeyIds()[i];
             }
-            VectorCodec.writeRows(buffer, keyIdColumn, batch.size());
+            ColumnCodec.writeWords(buffer, words, batch.size());
             codec.writeGroups(buffer, batch.getGroups(), batch.size(), /* atCut= */ false);
             groupCount += batch.size();
         }
@@ -174,8 +172,8 @@ final class SegmentLogs {
         var source = new ByteReader(new ByteSlice(bytes, 0, segment.byteCount()));
         while (source.getRemaining() > 0) {
             int[] keyIds = new int[source.readVarintAsInt()];
-            VectorCodec.readRows(source, keyIdColumn, keyIds.length);
-            long[] words = keyIdColumn.getWords();
+            words = LongArrays.grow(words, keyIds.length, 0);
+            ColumnCodec.readWords(source, words, keyIds.length);
             for (int i = 0; i < keyIds.length; i++) {
                 keyIds[i] = (int) words[i];
             }

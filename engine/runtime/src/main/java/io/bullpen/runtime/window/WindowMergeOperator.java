@@ -5,7 +5,6 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.Vector;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -47,15 +46,15 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
     /** The arrays for merging segments are freed after a step if they have more than this size. */
     private static final long MAX_KEPT_MERGE_BYTES = 4 << 20;
 
-    /** The end of a step yields after it has read and written about this much, which takes a few milliseconds. */
-    private static final long BYTES_PER_YIELD = 1 << 20;
+    /** The end of a step yields after it has read and written about this much, which takes about a millisecond. */
+    private static final long BYTES_PER_YIELD = 1 << 19;
 
     /** A result costs about as much as this many stored bytes. */
     private static final long BYTES_PER_RESULT = 128;
 
     private final PhysicalOperator.WindowMerge plan;
     private final TimeGrid grid;
-    private final RowGrouper input;
+    private final PaneInput input;
     private final int maxBufferedGroupCount;
     private @Nullable WindowAssembler assembler;
     private @Nullable StoredPanes stored;
@@ -78,14 +77,17 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
 
     public WindowMergeOperator(PhysicalOperator.WindowMerge plan, InputBinder binder, BatchConsumer downstream) {
         AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
-        List<Expression> keys = listExpressions(plan.keys());
-        var noKeys = new KeyTable(keys.stream().map(Expression::type).toList());
+        var noKeys = new KeyTable(
+                plan.keys().stream().map(key -> key.expression().type()).toList());
         super(new PaneTable(new WindowGrid(plan.window()).getPanes(), noKeys, aggregates), plan.keys(), downstream);
         this.plan = plan;
         grid = table.getGrid();
         emittedAggregates = aggregates;
         maxBufferedGroupCount = (int) (MAX_BUFFER_BYTES / (aggregates.getGroupBytes() + INDEX_BYTES));
-        input = new RowGrouper(table, keys, binder, aggregates.bindPartials(binder));
+        PhysicalOperator.PaneAggregate pane = plan.pane();
+        input = pane == null
+                ? new PaneInput(table, plan.keys(), /* combined= */ true, binder)
+                : new PaneInput(table, pane.keys(), pane.combining(), binder);
         output.defineColumn(
                 plan.windowStart(),
                 (batch, target) ->
@@ -296,6 +298,7 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
         GroupCodec codec = source.getCodec(Scope.ALL);
         var encoded = new ByteWriter();
         codec.writeGroups(encoded, batch.getGroups(), batch.size(), /* atCut= */ true);
+        encoded.reserve(Long.BYTES);
         int[] groups = table.getOrCreatePane(paneIndex)
                 .getOrCreateGroups(batch.getKeyIds(), table.getKeys().size());
         table.getAggregates()

@@ -51,6 +51,9 @@ public record ColumnLineage(
             case PhysicalOperator.WindowMerge merge -> {
                 Collections.addAll(computed, merge.windowStart(), merge.windowEnd());
                 merge.calls().forEach(call -> computed.add(call.toReference()));
+                if (merge.pane() != null) {
+                    renamed.addAll(deriveAfter(merge.pane()).partitionColumns);
+                }
             }
             case PhysicalOperator.PaneAggregate pane ->
                 pane.keys().stream()

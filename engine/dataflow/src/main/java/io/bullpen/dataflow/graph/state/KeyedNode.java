@@ -172,7 +172,9 @@ public final class KeyedNode implements StatefulNode {
     public boolean tryReattach(
             PhysicalOperator newPlan, NodeOutput input, BatchConsumer downstream, GraphMemory newMemory) {
         KeyDomain newDomain = newMemory.getKeyDomain(input, keyedPlan.keys());
+        // A window merge reads the scope before its filters, which the links do not replace.
         if (!newPlan.equals(plan)
+                || plan instanceof PhysicalOperator.WindowMerge
                 || (state != null && !newMemory.tryAssignKeys(state.getStoredKeys(), newDomain))
                 || !links.tryReattach(input, downstream)) {
             return false;

@@ -94,6 +94,19 @@ public final class AggregateTable {
         return store.allocateGroup();
     }
 
+    /** Returns the first of {@link #countFreeGroups} adjacent groups, some of which {@link #allocateGroups} may then take. */
+    public int findFreeGroup() {
+        return store.findFreeGroup();
+    }
+
+    public int countFreeGroups() {
+        return store.countFreeGroups();
+    }
+
+    public void allocateGroups(int groupCount) {
+        store.allocateGroups(groupCount);
+    }
+
     public void releaseGroups(int[] groups, int groupCount) {
         accumulators.forEach(shared -> shared.accumulator().removeObjects(groups, groupCount));
         store.releaseGroups(groups, groupCount);

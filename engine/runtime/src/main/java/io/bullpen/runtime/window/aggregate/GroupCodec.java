@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The stored form of a batch of groups.
  *
  * <pre>
- * | for each state of the GroupLayout: byte count: varint | its partial columns, as by VectorCodec |
+ * | for each state of the GroupLayout: byte count: varint | its partial columns, as by ColumnCodec |
  * </pre>
  *
  * <p>FIRST_VALUE and LAST_VALUE may omit their position at a cut. Every row that such a group still receives is later than the
@@ -44,12 +44,13 @@ public final class GroupCodec {
 
     /** Writes at most {@link Vector#BATCH_CAPACITY} groups, with positions unless they are written {@code atCut}. */
     public void writeGroups(ByteWriter target, int[] groups, int groupCount, boolean atCut) {
+        store.prefetchGroups(groups, groupCount);
         for (SharedAccumulator shared : accumulators) {
             buffer.setLength(0);
             Vector[] partials = shared.computePartials(groups, groupCount);
             int columnCount = atCut && shared.accumulator() instanceof FirstLastAccumulator ? 1 : partials.length;
             for (int i = 0; i < columnCount; i++) {
-                VectorCodec.writeRows(buffer, partials[i], groupCount);
+                ColumnCodec.writeRows(buffer, partials[i], groupCount);
             }
             target.writeSlice(buffer.toSlice());
             if (buffer.getLength() > MAX_KEPT_BUFFER_BYTES) {
@@ -62,9 +63,15 @@ public final class GroupCodec {
     /** Returns the decoder of groups that were written with {@code writtenLayout}. The states that it lacks stay empty. */
     public Decoder getDecoder(GroupLayout writtenLayout) {
         if (latestDecoder == null || !latestDecoder.writtenLayout.equals(writtenLayout)) {
-            latestDecoder = decoders.computeIfAbsent(writtenLayout, Decoder::new);
+            latestDecoder =
+                    decoders.computeIfAbsent(writtenLayout, _ -> new Decoder(writtenLayout, /* legacy= */ false));
         }
         return latestDecoder;
+    }
+
+    /** Is {@link #getDecoder} for the formats 1 to 3, whose columns are as by {@link VectorCodec}. */
+    public Decoder createLegacyDecoder(GroupLayout writtenLayout) {
+        return new Decoder(writtenLayout, /* legacy= */ true);
     }
 
     private static void discardPartials(SharedAccumulator shared) {
@@ -78,9 +85,11 @@ public final class GroupCodec {
         private final GroupLayout writtenLayout;
         private final List<SharedAccumulator> targets;
         private final int[] stateIndexes;
+        private final boolean legacy;
         private final AggregateTable.Input input;
 
-        private Decoder(GroupLayout writtenLayout) {
+        private Decoder(GroupLayout writtenLayout, boolean legacy) {
+            this.legacy = legacy;
             this.writtenLayout = writtenLayout;
             targets = accumulators.stream()
                     .filter(shared -> writtenLayout.findState(shared.getStateNames()) >= 0)
@@ -112,13 +121,16 @@ public final class GroupCodec {
             }
         }
 
-        private static void readPartials(
-                ByteReader source, int rowCount, Position paneStart, SharedAccumulator shared) {
+        private void readPartials(ByteReader source, int rowCount, Position paneStart, SharedAccumulator shared) {
             Vector[] partials = shared.partials();
             discardPartials(shared);
             int columnCount = 0;
             while (columnCount < partials.length && source.getRemaining() > 0) {
-                VectorCodec.readRows(source, partials[columnCount++], rowCount);
+                if (legacy) {
+                    VectorCodec.readRows(source, partials[columnCount++], rowCount);
+                } else {
+                    ColumnCodec.readRows(source, partials[columnCount++], rowCount);
+                }
             }
             if (columnCount < partials.length) {
                 FirstLastAccumulator.fillPositions(partials, rowCount, paneStart);

@@ -103,10 +103,29 @@ final class GroupStore {
 
     /** Returns the lowest free group, so that a pane's groups ascend in memory in the order of their creation. */
     int allocateGroup() {
+        int group = findFreeGroup();
+        allocateGroups(1);
+        return group;
+    }
+
+    /** Returns the group that the next allocation begins with. {@link #countFreeGroups} adjacent ones are then free. */
+    int findFreeGroup() {
         if (nextGroup == rangeEnd) {
             reserveFreeRange();
         }
-        return nextGroup++;
+        return nextGroup;
+    }
+
+    int countFreeGroups() {
+        return rangeEnd - nextGroup;
+    }
+
+    /** Groups get their initial words here and not when they are released, so that their first update finds them in the cache. */
+    void allocateGroups(int groupCount) {
+        if (groupCount > 0) {
+            resetGroups(nextGroup, groupCount);
+            nextGroup += groupCount;
+        }
     }
 
     /**
@@ -134,7 +153,6 @@ final class GroupStore {
         usedGroups.clear(nextGroup, rangeEnd);
         for (int start = 0, end = 1; end <= groupCount; end++) {
             if (end == groupCount || groups[end] != groups[end - 1] + 1) {
-                resetGroups(groups[start], end - start);
                 usedGroups.clear(groups[start], groups[end - 1] + 1);
                 nextGroup = Math.min(nextGroup, groups[start]);
                 start = end;
@@ -161,7 +179,6 @@ final class GroupStore {
         if (nextGroup == peakGroupCount) {
             peakGroupCount += 1 + peakGroupCount / GROWTH_DIVISOR;
             words = LongArrays.grow(words, Math.multiplyExact(peakGroupCount, getStride()));
-            resetGroups(nextGroup, peakGroupCount - nextGroup);
         }
         int nextUsed = usedGroups.nextSetBit(nextGroup);
         rangeEnd = nextUsed < 0 ? peakGroupCount : nextUsed;
