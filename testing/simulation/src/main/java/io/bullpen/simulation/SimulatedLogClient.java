@@ -1,5 +1,7 @@
 package io.bullpen.simulation;
 
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.lz4.RecordsCompressor;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.WorkQueue;
@@ -403,7 +405,7 @@ final class SimulatedLogClient implements LogService {
         private static List<RecordChunk> copyChunks(List<RecordChunk> chunks) {
             return chunks.stream()
                     .map(chunk -> new RecordChunk(
-                            chunk.partition(), ByteSlice.of(chunk.records().copyBytes())))
+                            chunk.partition(), ByteSlice.of(RecordsCompressor.decompressRecords(chunk.records(), new ByteWriter()).copyBytes())))
                     .toList();
         }
 

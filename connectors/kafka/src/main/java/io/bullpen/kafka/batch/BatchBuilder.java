@@ -1,5 +1,6 @@
 package io.bullpen.kafka.batch;
 
+import io.bullpen.data.lz4.RecordsCompressor;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.lz4.BlockCompressor;
@@ -28,6 +29,8 @@ final class BatchBuilder {
     private final RecordBlock block = new RecordBlock();
     private final BlockCompressor compressor = new BlockCompressor();
 
+    private final ByteWriter decompressed = new ByteWriter();
+
     /** The records that precede those in {@link #block}. */
     private final ByteWriter payload = new ByteWriter();
 
@@ -47,7 +50,8 @@ final class BatchBuilder {
     List<OutgoingBatch> buildBatches(List<ByteSlice> slices, Format format, BatchSet owner) {
         List<OutgoingBatch> batches = new ArrayList<>();
         beginBatch(format);
-        for (ByteSlice slice : slices) {
+        for (ByteSlice stored : slices) {
+            ByteSlice slice = RecordsCompressor.decompressRecords(stored, decompressed);
             int end = slice.offset() + slice.length();
             int index = slice.offset();
             while (index < end) {

@@ -1,5 +1,6 @@
 package io.bullpen.kafka.batch;
 
+import io.bullpen.data.lz4.RecordsCompressor;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.lz4.CompressionPolicy;
@@ -129,11 +130,12 @@ public final class BatchEncoder {
         Map<LogPartition, List<Run>> runsByPartition = new LinkedHashMap<>();
         for (RecordChunk chunk : chunks) {
             List<Run> runs = runsByPartition.computeIfAbsent(chunk.partition(), _ -> new ArrayList<>());
-            if (runs.isEmpty() || runs.getLast().byteCount + chunk.records().length() > maxBytes) {
+            int byteCount = RecordsCompressor.getRecordBytes(chunk.records());
+            if (runs.isEmpty() || runs.getLast().byteCount + byteCount > maxBytes) {
                 runs.add(new Run(chunk.partition()));
             }
             runs.getLast().slices.add(chunk.records());
-            runs.getLast().byteCount += chunk.records().length();
+            runs.getLast().byteCount += byteCount;
         }
         return runsByPartition.values().stream().flatMap(List::stream).toList();
     }

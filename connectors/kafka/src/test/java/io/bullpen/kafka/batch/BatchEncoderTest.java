@@ -1,5 +1,6 @@
 package io.bullpen.kafka.batch;
 
+import io.bullpen.data.lz4.RecordsCompressor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
@@ -83,7 +84,7 @@ class BatchEncoderTest {
         assertThat(encodeAndVerify(values, 1000)).hasSizeGreaterThan(2);
     }
 
-    /** Covers each size of the offset delta and of the length, and records at the ends of arrays and blocks. */
+    /** Covers each size of the offset delta and of the length, records at the ends of arrays and blocks, and chunks from other workers. */
     @ParameterizedTest
     @CsvSource({"0, 300000", "20, 300000", "70, 100000", "300, 30000", "9000, 1000"})
     void buildsBatchesOfSimilarRecordsInParallel(int maxLength, int count) {
@@ -97,8 +98,15 @@ class BatchEncoderTest {
         });
         BatchEncoder encoder = new BatchEncoder(new PagePool(), CompressionType.LZ4, 200 << 10, CompressionPolicy::new);
 
-        BatchSet batches = encoder.encodeChunks(createChunks(values, 777), new ThreadPerItemQueue())
-                .join();
+        RecordsCompressor compressor = new RecordsCompressor();
+        CompressionPolicy policy = new CompressionPolicy();
+        List<RecordChunk> chunks = createChunks(values, 777).stream()
+                .map(chunk -> random.nextBoolean()
+                        ? chunk
+                        : new RecordChunk(PARTITION, compressor.compressRecords(chunk.records(), policy)))
+                .toList();
+
+        BatchSet batches = encoder.encodeChunks(chunks, new ThreadPerItemQueue()).join();
 
         assertThat(verifyBatches(batches, values)).hasSizeGreaterThan(1).allMatch(size -> size < 201 << 10);
     }

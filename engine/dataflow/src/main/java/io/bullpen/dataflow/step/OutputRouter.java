@@ -1,5 +1,9 @@
 package io.bullpen.dataflow.step;
 
+import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.lz4.CompressionPolicy;
+import io.bullpen.data.lz4.RecordsCompressor;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.OutputPositions;
 import io.bullpen.catalog.QueryEntry;
@@ -15,9 +19,15 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** Addresses the output of one shard's stages, and drops the encoded rows that an earlier generation committed. */
+/** Addresses the output of one shard's stages, compresses what another worker writes, and drops the encoded rows that an earlier generation committed. */
 public final class OutputRouter {
+    /** The header of the compressed form takes about what fewer rows would save. */
+    private static final int MIN_COMPRESSED_ROWS = 2;
+
+    private static final ThreadLocal<RecordsCompressor> COMPRESSORS = ThreadLocal.withInitial(RecordsCompressor::new);
+
     private final int shard;
+    private final PageStore pages;
     private final ShardMap shards;
     private final long maxStepBytes;
     private final OutputPositions committed;
@@ -25,8 +35,11 @@ public final class OutputRouter {
     /** The writer shard of each output, from the error output on. Deriving one walks the query's plan. */
     private final Map<Integer, int[]> writersByQuery = new HashMap<>();
 
-    public OutputRouter(int shard, ShardMap shards, OutputPositions committed, long maxStepBytes) {
+    private final Map<Integer, CompressionPolicy> policiesByQuery = new HashMap<>();
+
+    public OutputRouter(int shard, PageStore pages, ShardMap shards, OutputPositions committed, long maxStepBytes) {
         this.shard = shard;
+        this.pages = pages;
         this.shards = shards;
         this.maxStepBytes = maxStepBytes;
         this.committed = committed;
@@ -36,6 +49,7 @@ public final class OutputRouter {
     OutgoingMessages routeOutput(TaskGraph.StageOutput output, Position end, Catalog catalog) {
         if (writersByQuery.size() > catalog.queries().size()) {
             writersByQuery.keySet().retainAll(catalog.queries().keySet());
+            policiesByQuery.keySet().retainAll(catalog.queries().keySet());
         }
         var outgoing = new OutgoingMessages(shard, output.messages(), output.loadedBytes(), maxStepBytes);
         for (PagedChunk chunk : output.chunks()) {
@@ -51,13 +65,27 @@ public final class OutputRouter {
                 if (shards.getTask(writer) == shards.getTask(shard)) {
                     outgoing.addLocalChunk(chunk);
                 } else {
-                    outgoing.addChunk(writer, chunk);
+                    outgoing.addChunk(writer, compressChunk(chunk));
                 }
             } else {
                 chunk.records().release();
             }
         }
         return outgoing;
+    }
+
+    /** Error records stay as they are, because their writer reads their reasons. */
+    private PagedChunk compressChunk(PagedChunk chunk) {
+        if (chunk.output() == StandingQuery.ERROR_OUTPUT || chunk.rowCount() < MIN_COMPRESSED_ROWS) {
+            return chunk;
+        }
+        ByteSlice compressed = COMPRESSORS
+                .get()
+                .compressRecords(
+                        chunk.records().readBytes(),
+                        policiesByQuery.computeIfAbsent(chunk.queryId(), _ -> new CompressionPolicy()));
+        chunk.records().release();
+        return new PagedChunk(chunk.queryId(), chunk.output(), chunk.rowCount(), pages.addPage(compressed));
     }
 
     private int[] getWriters(StandingQuery query) {
