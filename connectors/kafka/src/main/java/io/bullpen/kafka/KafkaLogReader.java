@@ -45,7 +45,8 @@ import org.apache.kafka.common.utils.Timer;
 /** Fetches with one request per leader, and hands out cursors over the response buffers. */
 final class KafkaLogReader implements LogReader {
     private static final int MAX_WAIT_MILLIS = BrokerClient.PROBE_DELAY_MILLIS * 2 / 3;
-    private static final int MAX_SHARED_WAIT_MILLIS = 50;
+    private static final int MIN_SHARED_WAIT_LIMIT_MILLIS = 50;
+    private static final int MAX_SHARED_WAIT_MILLIS = 250;
     private static final int LEADER_CHECK_MILLIS = 2000;
 
     private final BrokerSession session;
@@ -114,7 +115,7 @@ final class KafkaLogReader implements LogReader {
             boolean advanced = IntStream.range(0, fetches.size())
                     .anyMatch(index ->
                             results.get(index).nextOffset() > fetches.get(index).offset());
-            sharedWaitMillis = advanced ? 0 : Math.min(2 * sharedWaitMillis + 5, MAX_SHARED_WAIT_MILLIS);
+            sharedWaitMillis = advanced ? 0 : Math.min(2 * sharedWaitMillis + 5, Math.clamp(maxWaitMillis / 2, MIN_SHARED_WAIT_LIMIT_MILLIS, MAX_SHARED_WAIT_MILLIS));
             timer.update();
             if (advanced || timer.isExpired()) {
                 return results;

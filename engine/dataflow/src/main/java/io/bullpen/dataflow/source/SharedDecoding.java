@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.source;
 
+import io.bullpen.environment.log.FetchedRecords;
+import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.environment.WorkQueue;
 import io.bullpen.environment.log.RecordCursor;
@@ -32,8 +34,13 @@ final class SharedDecoding {
     /** The runs of a fetch take at most this many times its requested bytes. */
     private static final long MAX_EXPANSION = 4;
 
+    /** Decoding is shared once a partition's backlog exceeds this fraction of a step's rows. */
+    private static final int HEAVY_BACKLOG_DIVISOR = 16;
+
     private final StreamEntry stream;
+    private final WorkQueue queue;
     private final int maxFetchBytes;
+    private final long minBacklog;
     private final AtomicLong freeBytes = new AtomicLong();
 
     // This object's monitor guards the remaining fields.
@@ -48,27 +55,47 @@ final class SharedDecoding {
 
     private record Job(int partition, RecordCursor.Batch batch, SchemaHistory history) {}
 
-    SharedDecoding(StreamEntry stream, int maxFetchBytes) {
+    SharedDecoding(StreamEntry stream, TaskSettings settings, WorkQueue queue) {
         this.stream = stream;
-        this.maxFetchBytes = maxFetchBytes;
+        this.queue = queue;
+        maxFetchBytes = settings.maxFetchBytes();
+        minBacklog = settings.maxStepRows() / HEAVY_BACKLOG_DIVISOR;
+    }
+
+    /** Returns the partition of {@code selected} that has most of the backlog of all {@code partitions}, if that is large. */
+    @Nullable SourcePartition findHeavyPartition(List<SourcePartition> partitions, List<SourcePartition> selected) {
+        long threshold = Math.max(partitions.stream().mapToLong(SourcePartition::getBacklog).sum() / 3 * 2, minBacklog);
+        return selected.stream()
+                .filter(partition -> partition.getBacklog() > threshold && !stream.table().hasArrays())
+                .findFirst()
+                .orElse(null);
+    }
+
+    /**
+     * Offers the records at {@code resultIndex} as soon as they arrive, because the reader may be busy. Other threads decode them
+     * only when they have no other work.
+     */
+    CompletableFuture<List<FetchedRecords>> shareFetch(
+            CompletableFuture<List<FetchedRecords>> fetch, int partition, int resultIndex, SchemaHistory history) {
+        return fetch.thenApply(results -> {
+            if (offerBatches(partition, results.get(resultIndex).records(), history)) {
+                for (int count = Math.min(MAX_DECODER_COUNT, queue.getParallelism() - 1); count > 0; count--) {
+                    queue.executeItem(Long.MAX_VALUE, this::decodeBatches);
+                }
+            }
+            return results;
+        });
     }
 
     /** Offers the batches of a fetch to {@link #decodeBatches}, and returns true if there are any. */
-    synchronized boolean offerBatches(int partition, RecordCursor records, SchemaHistory history) {
+    private synchronized boolean offerBatches(int partition, RecordCursor records, SchemaHistory history) {
         freeBytes.set(MAX_EXPANSION * maxFetchBytes);
         records.listBatches().forEach(batch -> unclaimedJobs.add(new Job(partition, batch, history)));
         return !unclaimedJobs.isEmpty();
     }
 
-    /** Lets the other threads of {@code queue} decode the offered batches when they have no other work. */
-    void startDecoders(WorkQueue queue) {
-        for (int count = Math.min(MAX_DECODER_COUNT, queue.getParallelism() - 1); count > 0; count--) {
-            queue.executeItem(Long.MAX_VALUE, this::decodeBatches);
-        }
-    }
-
     /** Decodes offered batches while there are any. Any thread may call it. */
-    void decodeBatches() {
+    private void decodeBatches() {
         for (Runnable job = claimJob(); job != null; job = claimJob()) {
             job.run();
         }

@@ -35,29 +35,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches a task's partitions of one stream as its steps need them, and passes the records to a {@link RecordConsumer}. */
+/** Reads a shard's partitions of one stream: it fetches what its {@link FetchSchedule} selects, and passes the records to a {@link RecordConsumer}. */
 public final class SourceReader {
-    private static final int FETCH_WAIT_MILLIS = 50;
-
-    /** The records of a fetch beyond this many times its requested bytes are fetched again later. */
-    private static final long MAX_DECOMPRESSION_RATIO = 16;
-
-    /** Replaces that ratio while the memory account is full. */
-    private static final long MIN_DECOMPRESSION_RATIO = 4;
-
-    /** Under a quota, a partition that is this far above the last step leaves the bytes to those that hold the watermark. */
-    private static final long MAX_THROTTLED_LEAD_NANOS = 1_000_000_000;
-
     private static final int QUOTA_CHECK_MILLIS = 1000;
-    private static final int END_OFFSET_SAMPLE_MILLIS = 250;
-
-    /** Decoding is shared once a partition's backlog exceeds this fraction of a step's rows. */
-    private static final int HEAVY_BACKLOG_DIVISOR = 16;
 
     private final ShardAssignment task;
     private final TaskHost host;
     private final Scope scope;
-    private final MemoryAccount.Reservation reservation;
+    
     private final TaskCounters counters;
     private final DataflowInput input;
     private final StreamEntry stream;
@@ -69,11 +54,13 @@ public final class SourceReader {
 
     private final RowBuffer buffer;
     private final RecordConsumer consumer;
-    private final QuotaBackoff catchUpBackoff;
+    
     private final SharedDecoding sharedDecoding;
-    private final PartitionCountGuard partitionCountGuard;
+    private final PartitionFetcher fetcher;
+    private final FetchSchedule schedule;
+    private final EndOffsetSampler endOffsetSampler;
     private final ArchiveWait archiveWait;
-    private @Nullable FallbackReader reader;
+    
     private TruncationGuard truncationGuard;
     /** How far earlier generations have read, until the next fetch confirms it. */
     private @Nullable Map<Integer, ReadPosition> unconfirmedPositions;
@@ -81,7 +68,7 @@ public final class SourceReader {
     private long catalogVersion;
     private long heldVersion = -1;
     private boolean fetching;
-    private boolean samplingEndOffsets;
+    
     private long fetchStartMillis;
     private @Nullable Runnable heldFetch;
 
@@ -101,16 +88,17 @@ public final class SourceReader {
         this.task = task;
         this.host = host;
         this.scope = scope;
-        reservation = store.getReservation();
+        
         this.counters = counters;
         this.input = input;
         this.stream = stream;
         this.sink = sink;
         this.progressListener = progressListener;
         classifier = new RecordClassifier(stream);
-        partitionCountGuard = new PartitionCountGuard(stream);
+        fetcher = new PartitionFetcher(host, scope, task.dataflow(), stream);
+ endOffsetSampler = new EndOffsetSampler(scope, host.getLog(), stream.table().topic(), partitions);
         archiveWait = new ArchiveWait(scope, host.getLog(), stream.table().topic());
-        sharedDecoding = new SharedDecoding(stream, host.getSettings().maxFetchBytes());
+        sharedDecoding = new SharedDecoding(stream, host.getSettings(), host.getWorkQueue(task.id()));
         sideOutputs = new SideOutputs(task, host.getNamespace(), counters, input, stream, sink);
         inheritPositions(task.getGeneration().recovery());
         buffer = new RowBuffer(
@@ -118,9 +106,9 @@ public final class SourceReader {
                 host.getSettings(),
                 store,
                 task.dataflow().listTables().size());
-        catchUpBackoff = new QuotaBackoff(host.getLog());
+        schedule = new FetchSchedule(task, host, scope, store.getReservation(), buffer, partitions);
         scope.schedulePeriodically(QUOTA_CHECK_MILLIS, this::tryFetch);
-        scope.schedulePeriodically(END_OFFSET_SAMPLE_MILLIS, this::sampleEndOffsets);
+        
         consumer = new RecordConsumer(
                 task.getCheckpoint().position(),
                 scope,
@@ -163,7 +151,7 @@ public final class SourceReader {
         SchemaHistory history = catalog.getStream(stream.table().name()).schemaHistory();
         if (!history.equals(classifier.getHistory())) {
             classifier.setHistory(history);
-            // Other tasks decode the current fetch with the old history.
+            // Other threads decode the current fetch with the old history.
             heavyPartition = null;
             partitions.forEach(SourcePartition::stopAwaitingSchemas);
         }
@@ -213,41 +201,33 @@ public final class SourceReader {
                 .toList();
     }
 
-    /** Fetches the partitions that the next steps need. The others are ahead, and their backlog stays in the log. */
     void tryFetch() {
-        if (fetching || sink.isFull()) {
-            return;
-        }
-        long horizonNanos = findHorizonNanos();
-        List<SourcePartition> selected = partitions.stream()
-                .filter(partition -> partition.getWatermarkNanos() <= horizonNanos && !partition.isAwaitingCatalog())
-                .toList();
+        List<SourcePartition> selected = fetching || sink.isFull() ? List.of() : schedule.selectPartitions();
         if (selected.isEmpty()) {
             return;
         }
         fetching = true;
         fetchStartMillis = scope.getElapsedMillis();
-        if (unconfirmedPositions != null) {
-            confirmPositions(unconfirmedPositions);
+        if (unconfirmedPositions == null) {
+            fetchRecords(selected);
+        } else {
+            scope.whenDone(
+                    fetcher.confirmPositions(partitions, unconfirmedPositions), _ -> resumeFetching(), this::onFetchFailure);
             unconfirmedPositions = null;
-            return;
         }
-        heavyPartition = findHeavyPartition(selected);
-        List<PartitionFetch> requests = selected.stream()
-                .map(partition -> createFetch(
-                        partition,
-                        partition.getReadPosition(),
-                        Math.max(
-                                1,
-                                host.getSettings().maxFetchBytes()
-                                        / (partition.equals(heavyPartition) ? 1 : partitions.size()))))
-                .toList();
+    }
 
-        CompletableFuture<List<FetchedRecords>> fetch = fetchConfirmed(requests);
+    private void fetchRecords(List<SourcePartition> selected) {
+        heavyPartition = task.dataflow().primary() ? sharedDecoding.findHeavyPartition(partitions, selected) : null;
+        CompletableFuture<List<FetchedRecords>> fetch = fetcher.fetchRecords(
+                selected,
+                partition -> schedule.getFetchBytes(partition.equals(heavyPartition)),
+                schedule.computeWaitMillis(selected));
         scope.whenDone(
                 heavyPartition == null
                         ? fetch
-                        : shareDecoding(fetch, heavyPartition.getIndex(), selected.indexOf(heavyPartition)),
+                        : sharedDecoding.shareFetch(
+                                fetch, heavyPartition.getIndex(), selected.indexOf(heavyPartition), classifier.getHistory()),
                 results -> {
                     for (int index = 0; index < selected.size(); index++) {
                         selected.get(index)
@@ -259,70 +239,6 @@ public final class SourceReader {
                 failure -> archiveWait.onFailure(failure, this::resumeFetching, this::onFetchFailure));
     }
 
-    private CompletableFuture<List<FetchedRecords>> fetchConfirmed(List<PartitionFetch> requests) {
-        FallbackReader source = getReader();
-        CompletableFuture<List<FetchedRecords>> fetch = source.fetch(requests, FETCH_WAIT_MILLIS);
-        return requests.getFirst().partition().index() == PartitionCountGuard.GUARDED_PARTITION
-                ? fetch.thenCompose(results -> partitionCountGuard
-                        .confirmRecords(source, requests.getFirst(), results.getFirst())
-                        .thenApply(first -> Stream.concat(
-                                        Stream.of(first), results.stream().skip(1))
-                                .toList()))
-                : fetch;
-    }
-
-    /** Extends the {@link EndOffsetHistory} of the partitions that await a bound or a lead. The next period repeats a failed request. */
-    private void sampleEndOffsets() {
-        List<SourcePartition> due = partitions.stream()
-                .filter(SourcePartition::needsEndOffsetSamples)
-                .toList();
-        if (samplingEndOffsets || due.isEmpty()) {
-            return;
-        }
-        samplingEndOffsets = true;
-        long requestMillis = scope.getElapsedMillis();
-        scope.whenDone(
-                host.getLog().listAvailableOffsets(stream.table().topic()),
-                retained -> {
-                    samplingEndOffsets = false;
-                    for (SourcePartition partition : due) {
-                        OffsetRange range = retained.get(partition.getIndex());
-                        if (range != null) {
-                            partition
-                                    .getEndOffsetHistory()
-                                    .addSample(range.end(), requestMillis, scope.getElapsedMillis());
-                        }
-                    }
-                },
-                _ -> samplingEndOffsets = false);
-    }
-
-    /** Returns the partition of {@code selected} that has most of this reader's backlog, if that is large. */
-    private @Nullable SourcePartition findHeavyPartition(List<SourcePartition> selected) {
-        if (!task.dataflow().primary() || stream.table().hasArrays()) {
-            return null;
-        }
-        long minBacklog = Math.max(
-                partitions.stream().mapToLong(SourcePartition::getBacklog).sum() / 3 * 2,
-                host.getSettings().maxStepRows() / HEAVY_BACKLOG_DIVISOR);
-        return selected.stream()
-                .filter(partition -> partition.getBacklog() > minBacklog)
-                .findFirst()
-                .orElse(null);
-    }
-
-    /** Offers the records at {@code resultIndex} to the other threads as soon as they arrive, because this one may be busy. */
-    private CompletableFuture<List<FetchedRecords>> shareDecoding(
-            CompletableFuture<List<FetchedRecords>> fetch, int partition, int resultIndex) {
-        SchemaHistory history = classifier.getHistory();
-        return fetch.thenApply(results -> {
-            if (sharedDecoding.offerBatches(partition, results.get(resultIndex).records(), history)) {
-                sharedDecoding.startDecoders(host.getWorkQueue(task.id()));
-            }
-            return results;
-        });
-    }
-
     private RowSampler startSampler() {
         int readerCount = Math.min(task.getShardCount(), stream.partitionCount());
         RowSampler sampler = new RowSampler(stream.table(), task.shard(), task.getShardCount(), readerCount);
@@ -330,55 +246,6 @@ public final class SourceReader {
                 SampleReport.INTERVAL_MILLIS,
                 () -> sampler.takeReport().ifPresent(report -> host.reportSample(task.id(), input.table(), report)));
         return sampler;
-    }
-
-    private long findHorizonNanos() {
-        long horizonNanos = buffer.findHorizonNanos(2 * reservation.getAvailableFraction());
-        return host.getLog().isFetchQuotaExceeded() && !task.dataflow().isSideOutputPass()
-                ? Math.min(
-                        horizonNanos,
-                        Math.max(
-                                        buffer.getAnnouncedNanos(),
-                                        task.getCheckpoint().position().timeNanos())
-                                + MAX_THROTTLED_LEAD_NANOS)
-                : horizonNanos;
-    }
-
-    /**
-     * Confirms that the log still has what earlier generations read. A replay would not notice that a partition was
-     * truncated and has grown again, and would skip the new records at the old offsets.
-     */
-    private void confirmPositions(Map<Integer, ReadPosition> inherited) {
-        List<PartitionFetch> requests = partitions.stream()
-                .map(partition -> PartitionFetch.createProbe(
-                        new LogPartition(stream.table().topic(), partition.getIndex()),
-                        stream.topicId(),
-                        inherited.getOrDefault(partition.getIndex(), partition.getReadPosition())))
-                .toList();
-        scope.whenDone(getReader().confirmPositions(requests), _ -> resumeFetching(), this::onFetchFailure);
-    }
-
-    /** A task without partitions opens no reader. */
-    private FallbackReader getReader() {
-        if (reader == null) {
-            reader = new FallbackReader(
-                    host.getLog(),
-                    new ArchiveTopic(
-                            host.getNamespace().getArchiveTopic(task.dataflow().getArchiveId())),
-                    task.dataflow().getArchiveInput(input.table()));
-            scope.addCloseAction(reader::close);
-        }
-        return reader;
-    }
-
-    private PartitionFetch createFetch(SourcePartition partition, ReadPosition position, int maxBytes) {
-        return new PartitionFetch(
-                        new LogPartition(stream.table().topic(), partition.getIndex()),
-                        stream.topicId(),
-                        position.offset(),
-                        maxBytes,
-                        position.leaderEpoch())
-                .withLastFingerprint(position.fingerprint());
     }
 
     private void resumeFetching() {
@@ -396,11 +263,7 @@ public final class SourceReader {
             return;
         }
         long startMillis = scope.getElapsedMillis();
-        long fetchBytes = host.getSettings().maxFetchBytes();
-        long maxBytes = Math.clamp(
-                reservation.getFreeBytes() / 2,
-                MIN_DECOMPRESSION_RATIO * fetchBytes,
-                MAX_DECOMPRESSION_RATIO * fetchBytes);
+        long maxBytes = schedule.computeConsumedBytes();
         boolean behind = false;
         for (int index = 0; index < selected.size(); index++) {
             FetchedRecords fetched = results.get(index);
@@ -421,20 +284,16 @@ public final class SourceReader {
         sink.flush();
         progressListener.run();
         buffer.requireEviction();
-        // At the end of the log, an immediate fetch would pay a request's cost for a few records.
-        long nextFetchMillis = behind
-                ? fetchStartMillis
-                : fetchStartMillis
-                        + host.getSettings()
-                                .computeFetchIntervalMillis(
-                                        task.getGeneration().tasks().size());
-        long pauseMillis = behind && !task.dataflow().primary() ? catchUpBackoff.computePauseMillis() : 0;
-        scope.schedule(Math.max(pauseMillis, nextFetchMillis - scope.getElapsedMillis()), this::resumeFetching);
+        endOffsetSampler.startIfNeeded();
+        scope.schedule(schedule.computePauseMillis(fetchStartMillis, behind), this::resumeFetching);
     }
 
     private void consumeRecords(SourcePartition partition, FetchedRecords fetched, long maxBytes) {
         partition.getReachability().onAnswer(scope.getElapsedMillis());
         SourcePoint start = partition.getPoint();
+        if (fetched.nextOffset() > start.offset()) {
+ schedule.onRecords();
+}
         FetchedRecords consumed = consumer.consumeRecords(
                 partition, fetched, maxBytes, partition.equals(heavyPartition) ? sharedDecoding : null);
         boolean newEpoch = truncationGuard.admitFetch(start, consumed, classifier.getHistory());
