@@ -103,10 +103,7 @@ public final class RecordDecoder {
         int count = decodeAllColumns(partition, record, Math.min(maxCount, batchLimit), columns, firstRow);
         // An added column rejects no earlier record. So the batch ends before a problem, and that record is decoded
         // again alone.
-        int validCount = 0;
-        while (validCount < count && getProblem(validCount) == null) {
-            validCount++;
-        }
+        int validCount = countValidRecords(count);
         batchLimit = Math.clamp(2L * validCount, 1, RecordValues.CAPACITY);
         return validCount > 0 ? validCount : decodeEarlierColumns(partition, record, columns, firstRow);
     }
@@ -164,6 +161,11 @@ public final class RecordDecoder {
     /** Returns why the record at {@code index} of the last call is invalid, or null if it is valid. */
     public @Nullable String getProblem(int index) {
         return lastRows.getProblem(index);
+    }
+
+    /** Returns how many of the first {@code maxCount} records of the last call precede the first invalid one. */
+    public int countValidRecords(int maxCount) {
+        return lastRows.countValidValues(maxCount);
     }
 
     /** Returns the number of rows that the record at {@code index} of the last call occupies. */

@@ -142,6 +142,16 @@ public final class RowDecoder {
         return problems[index];
     }
 
+    /** Returns how many of the first {@code maxCount} values of the last call precede the first invalid one. */
+    int countValidValues(int maxCount) {
+        for (int index = 0; index < Math.min(maxCount, problemEnd); index++) {
+            if (problems[index] != null) {
+                return index;
+            }
+        }
+        return maxCount;
+    }
+
     /** Returns the number of rows, at least 1, of the value at {@code index} of the last call. */
     public int getRowCount(int index) {
         return rowCounts[index];

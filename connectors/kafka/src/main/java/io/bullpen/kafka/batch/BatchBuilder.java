@@ -1,5 +1,6 @@
 package io.bullpen.kafka.batch;
 
+import java.util.zip.CRC32C;
 import io.bullpen.data.lz4.RecordsCompressor;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
@@ -14,7 +15,7 @@ import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /**
- * Frames and compresses records a block at a time, in reused buffers. One thread uses it at a time. The payload of a compressed
+ * Frames and compresses records a block at a time, and copies each block to its batch while that is in the cache. One thread uses it at a time. The payload of a compressed
  * batch is an LZ4 frame:
  *
  * <pre>
@@ -25,14 +26,25 @@ final class BatchBuilder {
     /** The magic number, independent blocks without checksums, 64 KB per block, and the checksum of those flags. */
     private static final byte[] FRAME_HEADER = HexFormat.of().parseHex("04224d18604082");
 
+    private static final byte[] FRAME_END = new byte[Integer.BYTES];
+
+    /** The headers of the open block and of one more, and the end of the frame. */
+    private static final int FINAL_BYTES = 3 * Integer.BYTES;
+
+    private static final ByteBuffer EMPTY_BUFFER = ByteBuffer.allocate(0);
+
     private final RecordFramer framer = new RecordFramer();
     private final RecordBlock block = new RecordBlock();
     private final BlockCompressor compressor = new BlockCompressor();
 
     private final ByteWriter decompressed = new ByteWriter();
+    private final ByteWriter compressed = new ByteWriter();
+    private final CRC32C checksum = new CRC32C();
 
-    /** The records that precede those in {@link #block}. */
-    private final ByteWriter payload = new ByteWriter();
+    /** Holds the current batch from {@link #batchStart} to its position, without the records in {@link #block}. */
+    private ByteBuffer target = EMPTY_BUFFER;
+
+    private int batchStart;
 
     /**
      * How the batches of one topic are built. Only a batch of one record exceeds a limit.
@@ -49,16 +61,20 @@ final class BatchBuilder {
     /** Returns as few batches as {@code format} allows with the records of {@code slices}, in the memory of {@code owner}. */
     List<OutgoingBatch> buildBatches(List<ByteSlice> slices, Format format, BatchSet owner) {
         List<OutgoingBatch> batches = new ArrayList<>();
-        beginBatch(format);
+        long remainingBytes =
+                slices.stream().mapToLong(RecordsCompressor::getRecordBytes).sum();
+        framer.beginBatch();
         for (ByteSlice stored : slices) {
             ByteSlice slice = RecordsCompressor.decompressRecords(stored, decompressed);
             int end = slice.offset() + slice.length();
             int index = slice.offset();
             while (index < end) {
                 int requiredBytes = RecordFramer.getMaxFramedBytes(slice.array(), index);
-                int batchFreeBytes = Math.min(
-                        format.maxPayloadBytes - payload.getLength() - block.getLength(),
-                        format.maxFramedBytes - framer.getByteCount());
+                if (framer.getRecordCount() == 0) {
+                    long framedBytes = RecordFramer.estimateFramedBytes(remainingBytes + slice.offset() - index);
+                    beginBatch(Math.max(requiredBytes, (int) Math.min(framedBytes, format.maxPayloadBytes)), format, owner);
+                }
+                int batchFreeBytes = Math.min(getFreeBytes(format), format.maxFramedBytes - framer.getByteCount());
                 int blockFreeBytes = RecordBlock.MAX_BYTES - block.getLength();
                 if (requiredBytes > batchFreeBytes && framer.getRecordCount() > 0) {
                     batches.add(finishBatch(framer.getRecordCount(), format, owner));
@@ -69,6 +85,7 @@ final class BatchBuilder {
                     index = framer.frameRecords(slice.array(), index, end, block, maxBytes);
                 }
             }
+            remainingBytes -= slice.length();
         }
         if (framer.getRecordCount() > 0) {
             batches.add(finishBatch(framer.getRecordCount(), format, owner));
@@ -78,37 +95,59 @@ final class BatchBuilder {
 
     /** Returns a batch of one {@code record}, which has all of Kafka's framing. */
     OutgoingBatch buildBatch(ByteSlice record, Format format, BatchSet owner) {
-        beginBatch(format);
+        beginBatch(record.length(), format, owner);
         System.arraycopy(record.array(), record.offset(), block.reserveBytes(record.length()), 0, record.length());
         block.setSize(1, record.length());
         return finishBatch(1, format, owner);
     }
 
-    private void beginBatch(Format format) {
-        framer.beginBatch();
-        payload.setLength(0);
+    /** Starts a batch that has room for {@code framedBytes}, even if they do not compress. */
+    private void beginBatch(int framedBytes, Format format, BatchSet owner) {
+        int blockHeaderBytes = Integer.BYTES * (framedBytes / RecordBlock.MAX_BYTES);
+        target = owner.borrowBuffer(
+                OutgoingBatch.HEADER_BYTES + FRAME_HEADER.length + blockHeaderBytes + framedBytes + FINAL_BYTES);
+        batchStart = target.position();
+        target.position(batchStart + OutgoingBatch.HEADER_BYTES);
+        block.clear();
+        checksum.reset();
         if (format.compression == CompressionType.LZ4) {
-            payload.writeBytes(FRAME_HEADER, 0, FRAME_HEADER.length);
+            appendBytes(FRAME_HEADER, FRAME_HEADER.length);
         }
+    }
+
+    /** Counts the records that are not yet compressed in full, and the headers of all blocks that could follow. */
+    private int getFreeBytes(Format format) {
+        int payloadBytes = target.position() - batchStart - OutgoingBatch.HEADER_BYTES;
+        int freeBytes = Math.min(target.remaining() - FINAL_BYTES, format.maxPayloadBytes - payloadBytes);
+        return freeBytes - Integer.BYTES * (freeBytes / RecordBlock.MAX_BYTES) - block.getLength();
     }
 
     private void finishBlock(Format format) {
         if (format.compression == CompressionType.LZ4) {
-            compressor.compressBlock(block, format.policy, payload);
+            compressed.setLength(0);
+            compressor.compressBlock(block, format.policy, compressed);
+            appendBytes(compressed.getArray(), compressed.getLength());
         } else {
-            payload.writeBytes(block.reserveBytes(0), 0, block.getLength());
+            appendBytes(block.reserveBytes(0), block.getLength());
         }
         block.clear();
+    }
+
+    private void appendBytes(byte[] bytes, int length) {
+        checksum.update(bytes, 0, length);
+        target.put(bytes, 0, length);
     }
 
     private OutgoingBatch finishBatch(int recordCount, Format format, BatchSet owner) {
         finishBlock(format);
         if (format.compression == CompressionType.LZ4) {
-            payload.writeInt(0);
+            appendBytes(FRAME_END, FRAME_END.length);
         }
-        ByteBuffer buffer = owner.allocateBuffer(DefaultRecordBatch.RECORD_BATCH_OVERHEAD + payload.getLength());
-        buffer.put(DefaultRecordBatch.RECORD_BATCH_OVERHEAD, payload.getArray(), 0, payload.getLength());
-        beginBatch(format);
-        return new OutgoingBatch(buffer, recordCount, format.compression, System.currentTimeMillis());
+        ByteBuffer buffer = target.slice(batchStart, target.position() - batchStart);
+        owner.returnBuffer(target);
+        target = EMPTY_BUFFER;
+        framer.beginBatch();
+        return new OutgoingBatch(
+                buffer, recordCount, format.compression, System.currentTimeMillis(), (int) checksum.getValue());
     }
 }

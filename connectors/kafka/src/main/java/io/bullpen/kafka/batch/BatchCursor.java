@@ -71,6 +71,11 @@ public final class BatchCursor implements RecordCursor {
     @Override
     public boolean advanceTo(long offset) {
         startOffset = Math.max(startOffset, offset);
+        // Where offsets are consecutive, the index follows from the offset.
+        if (current < records.count && offset > getOffset()) {
+            int target = (int) Math.min(current + (offset - getOffset()), records.count - 1L);
+            current = baseOffset + records.offsetDeltas[target] <= offset && target > current ? target - 1 : current;
+        }
         return RecordCursor.super.advanceTo(offset);
     }
 
@@ -121,6 +126,21 @@ public final class BatchCursor implements RecordCursor {
                 records.valueLengths,
                 current,
                 current + Math.min(maxCount, records.count - current));
+    }
+
+    @Override
+    public int peekConsecutiveRecords(int maxCount, int maxValueBytes, long[] timestampsMillis) {
+        int firstDelta = records.offsetDeltas[current];
+        long deltaMask = logAppendTime ? 0 : -1;
+        int count = 0;
+        for (; count < maxCount; count++) {
+            int valueLength = records.valueLengths[current + count];
+            if ((valueLength | (maxValueBytes - valueLength)) < 0 || records.offsetDeltas[current + count] != firstDelta + count) {
+                break;
+            }
+            timestampsMillis[count] = baseTimestampMillis + (records.timestampDeltasMillis[current + count] & deltaMask);
+        }
+        return count;
     }
 
     @Override

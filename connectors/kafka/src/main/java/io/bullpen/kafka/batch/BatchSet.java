@@ -15,7 +15,8 @@ public final class BatchSet implements AutoCloseable {
     private static final int MIN_PAGED_BYTES = 16 << 10;
 
     private final PagePool pool;
-    private final List<ByteBuffer> buffers = new ArrayList<>();
+    private final List<ByteBuffer> pages = new ArrayList<>();
+    private final List<ByteBuffer> idlePages = new ArrayList<>();
     private final Map<LogPartition, Deque<OutgoingBatch>> batches = new LinkedHashMap<>();
 
     BatchSet(PagePool pool) {
@@ -27,25 +28,25 @@ public final class BatchSet implements AutoCloseable {
         return batches;
     }
 
-    /** Any thread may call it. */
-    synchronized ByteBuffer allocateBuffer(int byteCount) {
-        if (buffers.isEmpty() && byteCount < MIN_PAGED_BYTES) {
-            return ByteBuffer.allocate(byteCount);
+    /** Returns a buffer with at least {@code byteCount} remaining, until {@link #returnBuffer}. Any thread may call it. */
+    synchronized ByteBuffer borrowBuffer(int byteCount) {
+        for (int index = 0; index < idlePages.size(); index++) {
+            if (idlePages.get(index).remaining() >= byteCount) {
+                return idlePages.remove(index);
+            }
         }
-        ByteBuffer page = buffers.stream()
-                .filter(buffer -> buffer.remaining() >= byteCount)
-                .findFirst()
-                .orElseGet(() -> addBuffer(byteCount));
-        int start = page.position();
-        return page.position(start + byteCount).slice(start, byteCount);
-    }
-
-    private ByteBuffer addBuffer(int byteCount) {
-        ByteBuffer buffer = pool.acquireBuffer(byteCount);
+        ByteBuffer buffer = byteCount < MIN_PAGED_BYTES ? ByteBuffer.allocate(byteCount) : pool.acquireBuffer(byteCount);
         if (buffer.isDirect()) {
-            buffers.add(buffer);
+            pages.add(buffer);
         }
         return buffer;
+    }
+
+    /** Offers the bytes from the position of {@code buffer} on to other batches. */
+    synchronized void returnBuffer(ByteBuffer buffer) {
+        if (buffer.isDirect()) {
+            idlePages.add(buffer);
+        }
     }
 
     void addBatch(LogPartition partition, OutgoingBatch batch) {
@@ -54,7 +55,8 @@ public final class BatchSet implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        buffers.forEach(pool::releasePage);
-        buffers.clear();
+        pages.forEach(pool::releasePage);
+ pages.clear();
+ idlePages.clear();
     }
 }

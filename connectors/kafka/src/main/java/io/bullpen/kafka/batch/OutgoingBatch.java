@@ -21,8 +21,12 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
  * | last offset delta: 4 | base timestamp: 8 | max timestamp: 8 | producer ID: 8 | producer epoch: 2 |
  * | base sequence: 4 | record count: 4 | records |
  * </pre>
+ *
+ * @param recordsChecksum the CRC-32C of the records, which was computed while they were in the cache
  */
-public record OutgoingBatch(ByteBuffer buffer, int recordCount, CompressionType compression, long timestampMillis) {
+public record OutgoingBatch(ByteBuffer buffer, int recordCount, CompressionType compression, long timestampMillis, int recordsChecksum) {
+    static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+
     private static final int TRANSACTIONAL_FLAG = 0x10;
     private static final int ATTRIBUTES_OFFSET = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
 
@@ -33,7 +37,9 @@ public record OutgoingBatch(ByteBuffer buffer, int recordCount, CompressionType 
     public static OutgoingBatch copyOf(RecordBatch batch) {
         ByteBuffer buffer = ByteBuffer.allocate(batch.sizeInBytes());
         batch.writeTo(buffer);
-        return new OutgoingBatch(buffer.flip(), batch.countOrNull(), batch.compressionType(), batch.maxTimestamp());
+        CRC32C checksum = new CRC32C();
+        checksum.update(buffer.flip().duplicate().position(HEADER_BYTES));
+        return new OutgoingBatch(buffer, batch.countOrNull(), batch.compressionType(), batch.maxTimestamp(), (int) checksum.getValue());
     }
 
     /** Divides a sealed batch of at least two records. */
@@ -74,8 +80,8 @@ public record OutgoingBatch(ByteBuffer buffer, int recordCount, CompressionType 
                 .putInt(baseSequence)
                 .putInt(recordCount);
         CRC32C checksum = new CRC32C();
-        checksum.update(buffer.duplicate().position(ATTRIBUTES_OFFSET));
-        buffer.putInt(DefaultRecordBatch.CRC_OFFSET, (int) checksum.getValue());
+        checksum.update(buffer.slice(ATTRIBUTES_OFFSET, HEADER_BYTES - ATTRIBUTES_OFFSET));
+        buffer.putInt(DefaultRecordBatch.CRC_OFFSET, Checksums.concatenate((int) checksum.getValue(), recordsChecksum, buffer.limit() - HEADER_BYTES));
         return MemoryRecords.readableRecords(buffer.duplicate());
     }
 }

@@ -7,7 +7,7 @@ import java.util.Deque;
 /** Direct buffers that the writers of a process share. A socket sends them without another copy. Thread-safe. */
 public final class PagePool {
     private static final int PAGE_BYTES = 4 << 20;
-    private static final int MAX_PAGE_COUNT = 16;
+    private static final int MAX_PAGE_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() / 16 / PAGE_BYTES, 8, 256);
 
     private final Deque<ByteBuffer> freePages = new ArrayDeque<>();
     private int pageCount;

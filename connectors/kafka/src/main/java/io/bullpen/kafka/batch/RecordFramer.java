@@ -35,6 +35,11 @@ final class RecordFramer {
         return ByteReader.getInt(source, index) + MAX_FRAMING_BYTES;
     }
 
+    /** Returns a bound on the framed size of {@code recordBytes} of records with bodies of at least 8 bytes. */
+    static long estimateFramedBytes(long recordBytes) {
+        return recordBytes + recordBytes / 4 + 2 * MAX_FRAMING_BYTES;
+    }
+
     int getRecordCount() {
         return recordCount;
     }

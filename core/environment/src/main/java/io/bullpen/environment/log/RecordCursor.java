@@ -48,8 +48,12 @@ public interface RecordCursor {
     long getTimestampMillis();
 
     /** Returns false if the producer has left the timestamp unset, which clients send as -1 or 0. */
+    static boolean isTimestampSet(long timestampMillis) {
+        return timestampMillis > 0;
+    }
+
     default boolean hasTimestamp() {
-        return getTimestampMillis() > 0;
+        return isTimestampSet(getTimestampMillis());
     }
 
     /** Returns true if the timestamp is known to be the broker's, and not the producer's. */
@@ -72,6 +76,25 @@ public interface RecordCursor {
     default void peekValues(RecordValues values, int maxCount) {
         values.reset(getValueArray());
         values.addValue(getValueOffset(), getValueLength());
+    }
+
+    /**
+     * Counts the records from the current one on, up to {@code maxCount} of those of the last {@link #peekValues}, that have
+     * consecutive offsets and values of at most {@code maxValueBytes}. Writes their {@link #getTimestampMillis} to {@code timestampsMillis}.
+     */
+    default int peekConsecutiveRecords(int maxCount, int maxValueBytes, long[] timestampsMillis) {
+        long firstOffset = getOffset();
+        int count = 0;
+        while (count < maxCount
+                && Integer.compareUnsigned(getValueLength(), maxValueBytes) <= 0
+                && getOffset() == firstOffset + count) {
+            timestampsMillis[count] = getTimestampMillis();
+            if (++count < maxCount) {
+                advance();
+            }
+        }
+        rewind(Math.clamp(maxCount - 1L, 0, count));
+        return count;
     }
 
     @Nullable

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.source;
 
+import io.bullpen.data.RecordValues;
 import static io.bullpen.data.SaturatingMath.addSaturated;
 
 import io.bullpen.catalog.StreamEntry;
@@ -43,6 +44,7 @@ public final class RecordClassifier {
     private final boolean usesRegistry;
     private final boolean hasArrays;
     private final long maxFutureSkewNanos;
+    private final long[] timestampsMillis = new long[RecordValues.CAPACITY];
     private SchemaHistory history;
     private RecordDecoder decoder;
     /** By partition, the end of the records that may have named a schema before it was registered, and so decode but are rejected. */
@@ -184,20 +186,14 @@ public final class RecordClassifier {
                 ? 0
                 : countValidRows(partition, columns, firstRow, maxCount);
         long[] times = columns[timeColumnIndex].getWords();
-        long firstOffset = record.getOffset();
+        int count = record.peekConsecutiveRecords(validCount, MAX_ORDINARY_BYTES, timestampsMillis);
         long maxLeadNanos = Math.min(maxFutureSkewNanos, NANOS_PER_MILLI);
-        int count = 0;
-        while (count < validCount
-                && Integer.compareUnsigned(record.getValueLength(), MAX_ORDINARY_BYTES) <= 0
-                && record.getOffset() == firstOffset + count
-                && (!usesLogTimestamp
-                        || times[firstRow + count] <= getLogNanos(record) + maxLeadNanos
-                        || lacksTimestamp(partition, record))) {
-            if (++count < validCount) {
-                record.advance();
+        for (int index = 0; usesLogTimestamp && index < count; index++) {
+            if (times[firstRow + index] > toLogNanos(timestampsMillis[index]) + maxLeadNanos
+                    && !lacksTimestamp(partition, record.getOffset() + index, timestampsMillis[index])) {
+                return index;
             }
         }
-        record.rewind(Math.clamp(validCount - 1L, 0, count));
         return count;
     }
 
@@ -246,10 +242,12 @@ public final class RecordClassifier {
     }
 
     private int countValidRows(int partition, Vector[] columns, int firstRow, int maxCount) {
+        int validCount = decoder.countValidRecords(maxCount);
+        if (validCount == 0 || (partitioning == null && columns[timeColumnIndex].arePresent(firstRow, firstRow + validCount))) {
+            return validCount;
+        }
         int count = 0;
-        while (count < maxCount
-                && decoder.getProblem(count) == null
-                && checkRow(partition, columns, firstRow + count) == Kind.ROW) {
+        while (count < validCount && checkRow(partition, columns, firstRow + count) == Kind.ROW) {
             count++;
         }
         return count;
@@ -296,10 +294,10 @@ public final class RecordClassifier {
 
     private Kind checkLogTimestamp(int partition, RecordCursor record, Kind kind) {
         timeCapNanos = Long.MAX_VALUE;
-        if (!usesLogTimestamp || lacksTimestamp(partition, record)) {
+        if (!usesLogTimestamp || lacksTimestamp(partition, record.getOffset(), record.getTimestampMillis())) {
             return kind;
         }
-        long logNanos = getLogNanos(record);
+        long logNanos = toLogNanos(record.getTimestampMillis());
         if (timeNanos > logNanos && timeNanos - maxFutureSkewNanos > logNanos) {
             return rejectRecord(
                     Kind.FUTURE_TIMESTAMP,
@@ -310,12 +308,12 @@ public final class RecordClassifier {
         return kind;
     }
 
-    private boolean lacksTimestamp(int partition, RecordCursor record) {
-        return !record.hasTimestamp() && !history.requiresTimestamp(partition, record.getOffset());
+    private boolean lacksTimestamp(int partition, long offset, long timestampMillis) {
+ return !RecordCursor.isTimestampSet(timestampMillis) && !history.requiresTimestamp(partition, offset);
     }
 
-    private static long getLogNanos(RecordCursor record) {
-        return Math.clamp(record.getTimestampMillis(), -1, Long.MAX_VALUE / NANOS_PER_MILLI - 1) * NANOS_PER_MILLI;
+    private static long toLogNanos(long timestampMillis) {
+ return Math.clamp(timestampMillis, -1, Long.MAX_VALUE / NANOS_PER_MILLI - 1) * NANOS_PER_MILLI;
     }
 
     Kind rejectRecord(Kind kind, String problem) {

@@ -1,5 +1,9 @@
 package io.bullpen.dataflow.source;
 
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.LongVector;
+import io.bullpen.runtime.RowMask;
+import io.bullpen.runtime.MaskKernels;
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
@@ -176,24 +180,59 @@ public final class RowChunk {
 
     /** Writes the indexes of the rows in {@code step} to {@code selection}, and returns their count. */
     public int releaseRows(Step step, int[] selection) {
-        long[] timeWords = times.getWords();
-        long startNanos = step.start().timeNanos();
-        long endNanos = step.end().timeNanos();
-        long remainingMinNanos = Long.MAX_VALUE;
+        long[] timeWords = MaskKernels.padWords(times.getWords(), rowCount);
         int count = 0;
-        for (int row = 0; row < rowCount; row++) {
-            long timeNanos = timeWords[row];
-            boolean afterStart = timeNanos > startNanos;
-            boolean beforeEnd = timeNanos < endNanos;
-            if (timeNanos == startNanos || timeNanos == endNanos) {
-                afterStart = !step.start().isAbove(timeNanos, sequences.getWords()[row]);
-                beforeEnd = step.end().isAbove(timeNanos, sequences.getWords()[row]);
-            }
-            selection[count] = row;
-            count += (afterStart ? 1 : 0) & (beforeEnd ? 1 : 0);
-            remainingMinNanos = Math.min(remainingMinNanos, beforeEnd ? Long.MAX_VALUE : timeNanos);
+        minTimeNanos = Long.MAX_VALUE;
+        for (int firstRow = 0; firstRow < rowCount; firstRow += Long.SIZE) {
+            long rows = -1L >>> Math.max(0, firstRow + Long.SIZE - rowCount);
+            long beforeEnd = rows & selectRowsBelow(step.end(), timeWords, firstRow, rows);
+            long selected = beforeEnd == 0 ? 0 : beforeEnd & ~selectRowsBelow(step.start(), timeWords, firstRow, rows);
+            count = listRows(selected, firstRow, selection, count);
+            minTimeNanos = Math.min(minTimeNanos, findMinTime(timeWords, firstRow, rows & ~beforeEnd));
         }
-        minTimeNanos = remainingMinNanos;
         return count;
+    }
+
+    /** Returns a bit for each of the 64 rows from {@code firstRow} that is below {@code bound}. Only those of {@code rows} are valid. */
+    private long selectRowsBelow(Position bound, long[] timeWords, int firstRow, long rows) {
+        long earlier = 0;
+        long simultaneous = 0;
+        for (int lane = 0; lane < Long.SIZE; lane += MaskKernels.LONGS.length()) {
+            LongVector vector = LongVector.fromArray(MaskKernels.LONGS, timeWords, firstRow + lane);
+            earlier |= vector.lt(bound.timeNanos()).toLong() << lane;
+            simultaneous |= vector.eq(bound.timeNanos()).toLong() << lane;
+        }
+        for (long bits = simultaneous & rows; bits != 0; bits &= bits - 1) {
+            long sequence = sequences.getWords()[firstRow + Long.numberOfTrailingZeros(bits)];
+            earlier |= bound.isAbove(bound.timeNanos(), sequence) ? Long.lowestOneBit(bits) : 0;
+        }
+        return earlier;
+    }
+
+    private static int listRows(long rows, int firstRow, int[] selection, int firstIndex) {
+        if (rows == -1) {
+            System.arraycopy(RowMask.listAllRows(), firstRow, selection, firstIndex, Long.SIZE);
+            return firstIndex + Long.SIZE;
+        }
+        int index = firstIndex;
+        for (long bits = rows; bits != 0; bits &= bits - 1) {
+            selection[index++] = firstRow + Long.numberOfTrailingZeros(bits);
+        }
+        return index;
+    }
+
+    private static long findMinTime(long[] timeWords, int firstRow, long rows) {
+        long minNanos = Long.MAX_VALUE;
+        if (rows == -1) {
+            LongVector minimums = LongVector.broadcast(MaskKernels.LONGS, minNanos);
+            for (int lane = 0; lane < Long.SIZE; lane += MaskKernels.LONGS.length()) {
+                minimums = minimums.min(LongVector.fromArray(MaskKernels.LONGS, timeWords, firstRow + lane));
+            }
+            return minimums.reduceLanes(VectorOperators.MIN);
+        }
+        for (long bits = rows; bits != 0; bits &= bits - 1) {
+            minNanos = Math.min(minNanos, timeWords[firstRow + Long.numberOfTrailingZeros(bits)]);
+        }
+        return minNanos;
     }
 }

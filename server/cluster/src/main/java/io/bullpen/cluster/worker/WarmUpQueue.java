@@ -61,7 +61,8 @@ final class WarmUpQueue {
             } else {
                 queryCountsByDataflow.put(dataflow.id(), queryCount);
                 pendingCount.incrementAndGet();
-                thread.schedule(START_DELAY_MILLIS, () -> warmPlan(catalog, dataflow));
+                long durationMillis = computeDurationMillis(queryCount);
+                thread.schedule(START_DELAY_MILLIS, () -> warmPlan(catalog, dataflow, durationMillis));
             }
         }
     }
@@ -70,12 +71,21 @@ final class WarmUpQueue {
         return awaitsGeneration || pendingCount.get() > 0;
     }
 
-    private void warmPlan(Catalog catalog, DataflowEntry dataflow) {
+    /**
+     * Plans share most of their code, so the time of one falls with the square of its share of the warmed queries. Any number of
+     * equal plans then take at most 1.65 times as long as the first.
+     */
+    private long computeDurationMillis(int queryCount) {
+        double share = (double) queryCount
+                / queryCountsByDataflow.values().stream().mapToInt(Integer::intValue).sum();
+        return (long) (limitMillis * share * share);
+    }
 
+    private void warmPlan(Catalog catalog, DataflowEntry dataflow, long durationMillis) {
         long startMillis = thread.getElapsedMillis();
         try (PageStore pages = host.openPageStore()) {
             MemoryAccount.Reservation memory = pages.getReservation();
-            BooleanSupplier isUseful = () -> thread.getElapsedMillis() - startMillis < limitMillis
+            BooleanSupplier isUseful = () -> thread.getElapsedMillis() - startMillis < durationMillis
                     && countRecords(dataflow) < SUFFICIENT_RECORD_COUNT
                     && memory.getFreeBytes() > memory.getLimitBytes() / 2;
             if (isUseful.getAsBoolean()) {
