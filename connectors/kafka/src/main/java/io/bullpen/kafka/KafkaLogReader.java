@@ -115,7 +115,11 @@ final class KafkaLogReader implements LogReader {
             boolean advanced = IntStream.range(0, fetches.size())
                     .anyMatch(index ->
                             results.get(index).nextOffset() > fetches.get(index).offset());
-            sharedWaitMillis = advanced ? 0 : Math.min(2 * sharedWaitMillis + 5, Math.clamp(maxWaitMillis / 2, MIN_SHARED_WAIT_LIMIT_MILLIS, MAX_SHARED_WAIT_MILLIS));
+            sharedWaitMillis = advanced
+                    ? 0
+                    : Math.min(
+                            2 * sharedWaitMillis + 5,
+                            Math.clamp(maxWaitMillis / 2, MIN_SHARED_WAIT_LIMIT_MILLIS, MAX_SHARED_WAIT_MILLIS));
             timer.update();
             if (advanced || timer.isExpired()) {
                 return results;

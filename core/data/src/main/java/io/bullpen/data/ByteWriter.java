@@ -106,6 +106,18 @@ public final class ByteWriter {
         return index + length;
     }
 
+    /** Copies a range that is usually at most two words, and returns the index after the copy. A further word must follow both ranges. */
+    public static int copyShort(byte[] source, int start, byte[] target, int index, int length) {
+        if (length > 2 * Long.BYTES) {
+            System.arraycopy(source, start, target, index, length);
+        } else {
+            int lastOffset = Math.max(0, length - Long.BYTES);
+            putLong(target, index, ByteReader.getLong(source, start));
+            putLong(target, index + lastOffset, ByteReader.getLong(source, start + lastOffset));
+        }
+        return index + length;
+    }
+
     /** Returns the array with room for {@code byteCount} more bytes. A caller that fills it calls {@link #setLength}. */
     public byte[] reserve(int byteCount) {
         if (byteCount > array.length - length) {

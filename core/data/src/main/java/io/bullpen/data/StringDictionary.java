@@ -139,7 +139,7 @@ public final class StringDictionary {
     }
 
     /** The slots of a snapshot also list later entries. */
-    private int findCode(byte[] source, int offset, int length, long hash) {
+    public int findCode(byte[] source, int offset, int length, long hash) {
         int mask = slots.length - 1;
         for (int slot = (int) hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
             int code = findCandidate(slot, (int) hash);

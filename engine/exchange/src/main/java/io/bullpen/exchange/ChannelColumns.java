@@ -10,6 +10,7 @@ final class ChannelColumns {
     private int[] indexes = {};
     private int[] stringIndexes = {};
     private final BitSet stringColumns = new BitSet();
+    private PackedWords.Unit[] units = {};
     private int indexLimit;
 
     /** Adds a column, unless the channel already has it. */
@@ -21,6 +22,9 @@ final class ChannelColumns {
         stringIndexes = type.kind() == TypeKind.VARCHAR ? appendIndex(stringIndexes, index) : stringIndexes;
         stringColumns.set(index, type.kind() == TypeKind.VARCHAR);
         indexLimit = Math.max(indexLimit, index + 1);
+        units = Arrays.copyOf(units, indexLimit);
+        units[index] = PackedWords.Unit.of(
+                type.kind() == TypeKind.TIMESTAMP ? type.getResolutionNanos() : 1, type.kind() == TypeKind.BIGINT);
     }
 
     int[] getIndexes() {
@@ -33,6 +37,10 @@ final class ChannelColumns {
 
     boolean hasStrings(int index) {
         return stringColumns.get(index);
+    }
+
+    PackedWords.Unit getUnit(int index) {
+        return units[index];
     }
 
     /** Returns a number above all indexes. */

@@ -25,6 +25,7 @@ final class ChannelSorter {
     private final ToIntFunction<Expression> columnBinder;
     private final ChannelColumns tileColumns = new ChannelColumns();
     private final Int2ObjectMap<StringReceiver> stringReceivers = new Int2ObjectOpenHashMap<>();
+    private final FrameReader frameReader;
     private final Map<List<SortKey>, TimeSorter> sortersByTieBreakers = new LinkedHashMap<>();
     private final Map<OrderKey, Integer> indexesByOrder = new HashMap<>();
     private final List<RowOrder> orders = new ArrayList<>();
@@ -39,6 +40,7 @@ final class ChannelSorter {
     ChannelSorter(ChannelColumns columns, ToIntFunction<Expression> columnBinder) {
         this.columns = columns;
         this.columnBinder = columnBinder;
+        frameReader = new FrameReader(columns, stringReceivers);
     }
 
     void addStrings(int columnIndex, ColumnStrings strings) {
@@ -65,12 +67,7 @@ final class ChannelSorter {
 
     /** The next call overwrites the result if {@code reusesArrays} is true. {@code frames} must not be empty. */
     List<SortedRows> sortFrames(List<StageChannel.Frame> frames, boolean reusesArrays) {
-        List<RowBlock> blocks = frames.stream()
-                .map(frame -> frame.sharedRows() instanceof RowBlock shared
-                        ? shared
-                        : BlockCodec.readFrame(frame.bytes(), columns))
-                .toList();
-        ReceivedRows received = new ReceivedRows(blocks, columns, stringReceivers);
+        ReceivedRows received = new ReceivedRows(frameReader.readBlocks(frames), columns, stringReceivers);
         RowLayout layout = received.uniteLayouts(tileColumns);
         sortersByTieBreakers.values().forEach(sorter -> sorter.sortRows(received, lanes, scratch));
         orders.forEach(order -> order.orderRows(received, layout.getWordCount()));
@@ -88,6 +85,7 @@ final class ChannelSorter {
 
     long getRetainedBytes() {
         return scratch.getArrayBytes()
+                + frameReader.getRetainedBytes()
                 + stringReceivers.values().stream()
                         .mapToLong(StringReceiver::getRetainedBytes)
                         .sum()

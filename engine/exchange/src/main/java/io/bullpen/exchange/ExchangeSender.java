@@ -30,6 +30,7 @@ public final class ExchangeSender {
     private final Map<Expression, Integer> indexesByColumn = new HashMap<>();
     private final List<Column> columns = new ArrayList<>();
     private final List<Route> routes = new ArrayList<>();
+    private final FrameWriter frameWriter = new FrameWriter();
     private long[][] packedWords = {};
     private int bufferedRowCount;
     private boolean hasExchanges;
@@ -42,7 +43,7 @@ public final class ExchangeSender {
         }
     }
 
-    private record Route(RowRouter router, ChannelColumns columns, BlockCodec codec, StageLink.Outbox outbox) {}
+    private record Route(RowRouter router, ChannelColumns columns, StageLink.Outbox outbox) {}
 
     /** A batch in {@code packedWords}. The other components are indexed by column. */
     private record PackedBatch(
@@ -84,7 +85,7 @@ public final class ExchangeSender {
     }
 
     void addChannel(RowRouter router, ChannelColumns channelColumns, StageLink.Outbox outbox) {
-        routes.add(new Route(router, channelColumns, new BlockCodec(channelColumns), outbox));
+        routes.add(new Route(router, channelColumns, outbox));
     }
 
     /** Returns the index of {@code column}, which is the same in every shard. */
@@ -100,7 +101,7 @@ public final class ExchangeSender {
     }
 
     long getRetainedBytes() {
-        long byteCount = WordArrays.countBytes(packedWords);
+        long byteCount = WordArrays.countBytes(packedWords) + frameWriter.getRetainedBytes();
         for (Column column : columns) {
             byteCount += column.strings == null ? 0 : column.strings.getRetainedBytes();
         }
@@ -170,7 +171,7 @@ public final class ExchangeSender {
                 var block = new RowBlock(
                         layout, words, laneStarts, batch.strings, stringByteCount * rowCount / batch.rowCount);
                 if (!route.outbox.tryShareRows(shard, block)) {
-                    route.outbox.sendFrame(shard, frame -> route.codec.writeFrame(block, frame));
+                    route.outbox.sendFrame(shard, frame -> frameWriter.writeFrame(block, route.columns, frame));
                 }
             }
         }

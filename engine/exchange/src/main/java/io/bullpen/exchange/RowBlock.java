@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that one shard receives of one batch of another. It is immutable, so a shard of the same task gets it by reference. Any
- * other gets a {@link BlockCodec frame}.
+ * other gets a {@link FrameWriter frame}.
  *
  * @param words an array for each word of {@code layout}. Reordering rows takes a pass per word, during which that one array stays in
  *     the L2 cache. Rows whose words are adjacent would need one pass, but a miss for every row.

@@ -6,6 +6,7 @@ import io.bullpen.data.Vector;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the blocks of a step agree on one dictionary for a column. Those of the same task usually do already. */
 final class StringReceiver {
@@ -15,6 +16,7 @@ final class StringReceiver {
     private final int columnIndex;
     private final ColumnStrings column;
     private SharedDictionary own = new SharedDictionary();
+    private @Nullable SharedDictionary chosen;
 
     StringReceiver(int columnIndex, ColumnStrings column) {
         this.columnIndex = columnIndex;
@@ -25,16 +27,24 @@ final class StringReceiver {
         return own.getSnapshot().getRetainedBytes();
     }
 
+    /** Counts {@code rowCount} rows whose strings have yet to be looked up, and returns the same dictionary until the step ends. */
+    SharedDictionary chooseDictionary(int rowCount) {
+        SharedDictionary shared = column.acquireDictionary(rowCount);
+        if (chosen == null) {
+            own = own.getSnapshot().exceeds(MAX_OWN_BYTES) ? new SharedDictionary() : own;
+            chosen = Objects.requireNonNullElse(shared, own);
+        }
+        return chosen;
+    }
+
     /** Adds the column to {@code columns}, with one element for each of {@code blocks}, and returns the strings of their codes. */
     BlockStrings uniteStrings(List<RowBlock> blocks, List<ColumnPart> columns) {
         int unsharedRowCount = 0;
         for (RowBlock block : blocks) {
             unsharedRowCount += block.getStrings(columnIndex).owner() == null ? block.getRowCount() : 0;
         }
-        if (own.getSnapshot().exceeds(MAX_OWN_BYTES)) {
-            own = new SharedDictionary();
-        }
-        SharedDictionary target = Objects.requireNonNullElse(column.acquireDictionary(unsharedRowCount), own);
+        SharedDictionary target = chooseDictionary(unsharedRowCount);
+        chosen = null;
         for (RowBlock block : blocks) {
             columns.add(
                     target.equals(block.getStrings(columnIndex).owner())

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -101,6 +102,17 @@ final class ExchangeHarness {
     void discardFrames() {
         tasks.forEach(task -> task.channels.forEach(StageChannel::flush));
         tasks.forEach(task -> task.inboxesByChannel.clear());
+    }
+
+    /** Ends a step without delivering its frames, and returns the bytes of those for {@code taskIndex}. */
+    List<String> takeEncodedFrames(int taskIndex) {
+        tasks.forEach(task -> task.channels.forEach(StageChannel::flush));
+        List<String> frames = tasks.get(taskIndex).inboxesByChannel.values().stream()
+                .flatMap(List::stream)
+                .map(frame -> HexFormat.of().formatHex(frame.bytes().copyBytes()))
+                .toList();
+        discardFrames();
+        return frames;
     }
 
     /** Returns the size of all messages of the last step. */

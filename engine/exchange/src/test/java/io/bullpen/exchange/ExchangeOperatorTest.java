@@ -219,6 +219,43 @@ class ExchangeOperatorTest {
     }
 
     @Test
+    void encodesEqualRowsAsEqualBytesAfterAnyHistoryAndAmongAnyOtherRows() {
+        Random random = new Random(1);
+        List<ColumnReference> columns = List.of(NAME, TIME, SEQUENCE, NOTE, AMOUNT);
+        var fresh = new ExchangeHarness(new Exchange(BY_NAME, null), columns, 3);
+        var used = new ExchangeHarness(new Exchange(BY_NAME, null), columns, 3);
+        for (int timeBits : new int[] {1, 20, 64}) {
+            used.sendBatch(0, createRows(random, 30));
+            used.discardFrames();
+            used.sendBatch(1, createRows(random, timeBits));
+            List<List<List<Object>>> rowsByTask = used.finishStep();
+            used.sendBatch(0, rowsByTask.stream().flatMap(List::stream).toList());
+            fresh.replaceDictionaries(0);
+            fresh.sendBatch(0, rowsByTask.get(2));
+
+            assertThat(used.takeEncodedFrames(2)).hasSize(1).isEqualTo(fresh.takeEncodedFrames(2));
+        }
+    }
+
+    @Test
+    void sendsOnlyTheBitsInWhichRowsDiffer() {
+        var micros = new ColumnReference("micros", SqlType.ofTimestamp(6));
+        var harness = new ExchangeHarness(new Exchange(TO_FIRST_TASK, null), List.of(NAME, micros, SEQUENCE, SCORE), 3);
+        List<List<Object>> rows = IntStream.range(0, 256)
+                .mapToObj(i -> createRow(
+                        "instrument_" + (char) ('a' + i % 16),
+                        1_800_000_000_000_000_000L + i * 1000L,
+                        Position.toSequence(i / 64, 5_000_000_000L + 3L * i),
+                        i == 7 ? 0.5 : null))
+                .toList();
+        harness.sendBatch(2, rows);
+
+        assertThat(harness.finishStep().getFirst()).isEqualTo(rows);
+        // Per row: 4 bits of the name, 8 of the time, 8 of the sequence, and a mark.
+        assertThat(harness.getSentBytes()).isLessThan(256 * 21 / 8 + 110);
+    }
+
+    @Test
     void keepsStringsWhileSharingStopsAndResumes() {
         Random random = new Random(1);
         var harness = new ExchangeHarness(new Exchange(TO_FIRST_TASK, null), List.of(NOTE), 3);

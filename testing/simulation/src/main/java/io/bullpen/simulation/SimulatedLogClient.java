@@ -1,8 +1,8 @@
 package io.bullpen.simulation;
 
+import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.lz4.RecordsCompressor;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.WorkQueue;
 import io.bullpen.environment.log.FencingResult;
@@ -405,7 +405,9 @@ final class SimulatedLogClient implements LogService {
         private static List<RecordChunk> copyChunks(List<RecordChunk> chunks) {
             return chunks.stream()
                     .map(chunk -> new RecordChunk(
-                            chunk.partition(), ByteSlice.of(RecordsCompressor.decompressRecords(chunk.records(), new ByteWriter()).copyBytes())))
+                            chunk.partition(),
+                            ByteSlice.of(RecordsCompressor.decompressRecords(chunk.records(), new ByteWriter())
+                                    .copyBytes())))
                     .toList();
         }
 

@@ -1,18 +1,17 @@
 package io.bullpen.kafka.batch;
 
-import java.util.zip.CRC32C;
-import io.bullpen.data.lz4.RecordsCompressor;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.lz4.BlockCompressor;
 import io.bullpen.data.lz4.CompressionPolicy;
 import io.bullpen.data.lz4.RecordBlock;
+import io.bullpen.data.lz4.RecordsCompressor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /**
  * Frames and compresses records a block at a time, and copies each block to its batch while that is in the cache. One thread uses it at a time. The payload of a compressed
@@ -72,7 +71,10 @@ final class BatchBuilder {
                 int requiredBytes = RecordFramer.getMaxFramedBytes(slice.array(), index);
                 if (framer.getRecordCount() == 0) {
                     long framedBytes = RecordFramer.estimateFramedBytes(remainingBytes + slice.offset() - index);
-                    beginBatch(Math.max(requiredBytes, (int) Math.min(framedBytes, format.maxPayloadBytes)), format, owner);
+                    beginBatch(
+                            Math.max(requiredBytes, (int) Math.min(framedBytes, format.maxPayloadBytes)),
+                            format,
+                            owner);
                 }
                 int batchFreeBytes = Math.min(getFreeBytes(format), format.maxFramedBytes - framer.getByteCount());
                 int blockFreeBytes = RecordBlock.MAX_BYTES - block.getLength();

@@ -135,10 +135,12 @@ public final class BatchCursor implements RecordCursor {
         int count = 0;
         for (; count < maxCount; count++) {
             int valueLength = records.valueLengths[current + count];
-            if ((valueLength | (maxValueBytes - valueLength)) < 0 || records.offsetDeltas[current + count] != firstDelta + count) {
+            if ((valueLength | (maxValueBytes - valueLength)) < 0
+                    || records.offsetDeltas[current + count] != firstDelta + count) {
                 break;
             }
-            timestampsMillis[count] = baseTimestampMillis + (records.timestampDeltasMillis[current + count] & deltaMask);
+            timestampsMillis[count] =
+                    baseTimestampMillis + (records.timestampDeltasMillis[current + count] & deltaMask);
         }
         return count;
     }

@@ -1,9 +1,9 @@
 package io.bullpen.kafka.batch;
 
-import io.bullpen.data.lz4.RecordsCompressor;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.lz4.CompressionPolicy;
+import io.bullpen.data.lz4.RecordsCompressor;
 import io.bullpen.environment.WorkQueue;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordChunk;

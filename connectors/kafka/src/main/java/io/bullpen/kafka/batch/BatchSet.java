@@ -35,7 +35,8 @@ public final class BatchSet implements AutoCloseable {
                 return idlePages.remove(index);
             }
         }
-        ByteBuffer buffer = byteCount < MIN_PAGED_BYTES ? ByteBuffer.allocate(byteCount) : pool.acquireBuffer(byteCount);
+        ByteBuffer buffer =
+                byteCount < MIN_PAGED_BYTES ? ByteBuffer.allocate(byteCount) : pool.acquireBuffer(byteCount);
         if (buffer.isDirect()) {
             pages.add(buffer);
         }
@@ -56,7 +57,7 @@ public final class BatchSet implements AutoCloseable {
     @Override
     public synchronized void close() {
         pages.forEach(pool::releasePage);
- pages.clear();
- idlePages.clear();
+        pages.clear();
+        idlePages.clear();
     }
 }

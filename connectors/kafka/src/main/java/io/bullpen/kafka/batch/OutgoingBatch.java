@@ -24,7 +24,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
  *
  * @param recordsChecksum the CRC-32C of the records, which was computed while they were in the cache
  */
-public record OutgoingBatch(ByteBuffer buffer, int recordCount, CompressionType compression, long timestampMillis, int recordsChecksum) {
+public record OutgoingBatch(
+        ByteBuffer buffer, int recordCount, CompressionType compression, long timestampMillis, int recordsChecksum) {
     static final int HEADER_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
     private static final int TRANSACTIONAL_FLAG = 0x10;
@@ -39,7 +40,8 @@ public record OutgoingBatch(ByteBuffer buffer, int recordCount, CompressionType 
         batch.writeTo(buffer);
         CRC32C checksum = new CRC32C();
         checksum.update(buffer.flip().duplicate().position(HEADER_BYTES));
-        return new OutgoingBatch(buffer, batch.countOrNull(), batch.compressionType(), batch.maxTimestamp(), (int) checksum.getValue());
+        return new OutgoingBatch(
+                buffer, batch.countOrNull(), batch.compressionType(), batch.maxTimestamp(), (int) checksum.getValue());
     }
 
     /** Divides a sealed batch of at least two records. */
@@ -81,7 +83,9 @@ public record OutgoingBatch(ByteBuffer buffer, int recordCount, CompressionType 
                 .putInt(recordCount);
         CRC32C checksum = new CRC32C();
         checksum.update(buffer.slice(ATTRIBUTES_OFFSET, HEADER_BYTES - ATTRIBUTES_OFFSET));
-        buffer.putInt(DefaultRecordBatch.CRC_OFFSET, Checksums.concatenate((int) checksum.getValue(), recordsChecksum, buffer.limit() - HEADER_BYTES));
+        buffer.putInt(
+                DefaultRecordBatch.CRC_OFFSET,
+                Checksums.concatenate((int) checksum.getValue(), recordsChecksum, buffer.limit() - HEADER_BYTES));
         return MemoryRecords.readableRecords(buffer.duplicate());
     }
 }

@@ -1,6 +1,5 @@
 package io.bullpen.kafka.batch;
 
-import io.bullpen.data.lz4.RecordsCompressor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
@@ -8,6 +7,7 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EncodedRecords;
 import io.bullpen.data.Hashing;
 import io.bullpen.data.lz4.CompressionPolicy;
+import io.bullpen.data.lz4.RecordsCompressor;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
@@ -106,7 +106,8 @@ class BatchEncoderTest {
                         : new RecordChunk(PARTITION, compressor.compressRecords(chunk.records(), policy)))
                 .toList();
 
-        BatchSet batches = encoder.encodeChunks(chunks, new ThreadPerItemQueue()).join();
+        BatchSet batches =
+                encoder.encodeChunks(chunks, new ThreadPerItemQueue()).join();
 
         assertThat(verifyBatches(batches, values)).hasSizeGreaterThan(1).allMatch(size -> size < 201 << 10);
     }

@@ -31,8 +31,9 @@ final class EndOffsetSampler {
     }
 
     private void sampleEndOffsets() {
-        List<SourcePartition> due =
-                partitions.stream().filter(SourcePartition::needsEndOffsetSamples).toList();
+        List<SourcePartition> due = partitions.stream()
+                .filter(SourcePartition::needsEndOffsetSamples)
+                .toList();
         if (due.isEmpty()) {
             sampling = false;
             return;
@@ -44,7 +45,9 @@ final class EndOffsetSampler {
                     for (SourcePartition partition : due) {
                         OffsetRange range = retained.get(partition.getIndex());
                         if (range != null) {
-                            partition.getEndOffsetHistory().addSample(range.end(), requestMillis, scope.getElapsedMillis());
+                            partition
+                                    .getEndOffsetHistory()
+                                    .addSample(range.end(), requestMillis, scope.getElapsedMillis());
                         }
                     }
                     scheduleSample(requestMillis);
@@ -53,6 +56,7 @@ final class EndOffsetSampler {
     }
 
     private void scheduleSample(long lastRequestMillis) {
-        scope.schedule(Math.max(0, lastRequestMillis + PERIOD_MILLIS - scope.getElapsedMillis()), this::sampleEndOffsets);
+        scope.schedule(
+                Math.max(0, lastRequestMillis + PERIOD_MILLIS - scope.getElapsedMillis()), this::sampleEndOffsets);
     }
 }

@@ -68,7 +68,8 @@ final class FetchSchedule {
     int computeWaitMillis(List<SourcePartition> selected) {
         return selected.size() < partitions.size()
                 ? MIN_WAIT_MILLIS
-                : Math.clamp((clock.getElapsedMillis() - lastRecordMillis) / IDLE_DIVISOR, MIN_WAIT_MILLIS, MAX_WAIT_MILLIS);
+                : Math.clamp(
+                        (clock.getElapsedMillis() - lastRecordMillis) / IDLE_DIVISOR, MIN_WAIT_MILLIS, MAX_WAIT_MILLIS);
     }
 
     /** Returns the stored bytes to request of one partition, which gets those of all if its decoding is {@code shared}. */
@@ -94,8 +95,8 @@ final class FetchSchedule {
             return shard.dataflow().primary() ? 0 : catchUpBackoff.computePauseMillis();
         }
         // At the end of the log, an immediate fetch would pay a request's cost for a few records.
-        int intervalMillis =
-                settings.computeFetchIntervalMillis(shard.getGeneration().tasks().size());
+        int intervalMillis = settings.computeFetchIntervalMillis(
+                shard.getGeneration().tasks().size());
         return Math.max(0, startMillis + intervalMillis - clock.getElapsedMillis());
     }
 

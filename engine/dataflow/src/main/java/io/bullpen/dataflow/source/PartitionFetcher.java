@@ -49,7 +49,8 @@ final class PartitionFetcher {
         return partitions.getFirst().getIndex() == PartitionCountGuard.GUARDED_PARTITION
                 ? fetch.thenCompose(results -> partitionCountGuard
                         .confirmRecords(source, requests.getFirst(), results.getFirst())
-                        .thenApply(first -> Stream.concat(Stream.of(first), results.stream().skip(1))
+                        .thenApply(first -> Stream.concat(
+                                        Stream.of(first), results.stream().skip(1))
                                 .toList()))
                 : fetch;
     }
@@ -79,7 +80,11 @@ final class PartitionFetcher {
     private PartitionFetch createFetch(SourcePartition partition, int maxBytes) {
         ReadPosition position = partition.getReadPosition();
         return new PartitionFetch(
-                        toLogPartition(partition), stream.topicId(), position.offset(), maxBytes, position.leaderEpoch())
+                        toLogPartition(partition),
+                        stream.topicId(),
+                        position.offset(),
+                        maxBytes,
+                        position.leaderEpoch())
                 .withLastFingerprint(position.fingerprint());
     }
 

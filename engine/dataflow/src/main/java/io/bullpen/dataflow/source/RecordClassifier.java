@@ -1,10 +1,10 @@
 package io.bullpen.dataflow.source;
 
-import io.bullpen.data.RecordValues;
 import static io.bullpen.data.SaturatingMath.addSaturated;
 
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.RecordValues;
 import io.bullpen.data.Vector;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.formats.RecordDecoder;
@@ -243,7 +243,8 @@ public final class RecordClassifier {
 
     private int countValidRows(int partition, Vector[] columns, int firstRow, int maxCount) {
         int validCount = decoder.countValidRecords(maxCount);
-        if (validCount == 0 || (partitioning == null && columns[timeColumnIndex].arePresent(firstRow, firstRow + validCount))) {
+        if (validCount == 0
+                || (partitioning == null && columns[timeColumnIndex].arePresent(firstRow, firstRow + validCount))) {
             return validCount;
         }
         int count = 0;
@@ -309,11 +310,11 @@ public final class RecordClassifier {
     }
 
     private boolean lacksTimestamp(int partition, long offset, long timestampMillis) {
- return !RecordCursor.isTimestampSet(timestampMillis) && !history.requiresTimestamp(partition, offset);
+        return !RecordCursor.isTimestampSet(timestampMillis) && !history.requiresTimestamp(partition, offset);
     }
 
     private static long toLogNanos(long timestampMillis) {
- return Math.clamp(timestampMillis, -1, Long.MAX_VALUE / NANOS_PER_MILLI - 1) * NANOS_PER_MILLI;
+        return Math.clamp(timestampMillis, -1, Long.MAX_VALUE / NANOS_PER_MILLI - 1) * NANOS_PER_MILLI;
     }
 
     Kind rejectRecord(Kind kind, String problem) {

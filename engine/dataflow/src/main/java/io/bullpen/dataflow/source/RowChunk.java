@@ -1,9 +1,5 @@
 package io.bullpen.dataflow.source;
 
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.LongVector;
-import io.bullpen.runtime.RowMask;
-import io.bullpen.runtime.MaskKernels;
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
@@ -11,10 +7,14 @@ import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.runtime.MaskKernels;
+import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.Step;
 import java.util.BitSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
 
 /** Up to one batch of accepted rows, in arrival order. Steps release subsets of them, and no accepted row is moved. */
 public final class RowChunk {

@@ -1,9 +1,9 @@
 package io.bullpen.dataflow.source;
 
-import io.bullpen.environment.log.FetchedRecords;
-import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.catalog.StreamEntry;
+import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.WorkQueue;
+import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.plan.table.SchemaHistory;
 import java.util.ArrayDeque;
@@ -63,10 +63,13 @@ final class SharedDecoding {
     }
 
     /** Returns the partition of {@code selected} that has most of the backlog of all {@code partitions}, if that is large. */
-    @Nullable SourcePartition findHeavyPartition(List<SourcePartition> partitions, List<SourcePartition> selected) {
-        long threshold = Math.max(partitions.stream().mapToLong(SourcePartition::getBacklog).sum() / 3 * 2, minBacklog);
+    @Nullable
+    SourcePartition findHeavyPartition(List<SourcePartition> partitions, List<SourcePartition> selected) {
+        long threshold = Math.max(
+                partitions.stream().mapToLong(SourcePartition::getBacklog).sum() / 3 * 2, minBacklog);
         return selected.stream()
-                .filter(partition -> partition.getBacklog() > threshold && !stream.table().hasArrays())
+                .filter(partition ->
+                        partition.getBacklog() > threshold && !stream.table().hasArrays())
                 .findFirst()
                 .orElse(null);
     }

@@ -6,8 +6,6 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Position;
-import io.bullpen.dataflow.archive.ArchiveTopic;
-import io.bullpen.dataflow.archive.FallbackReader;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.protocol.MissingData;
 import io.bullpen.dataflow.protocol.ShardAssignment;
@@ -17,13 +15,8 @@ import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.sink.ReaderSink;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.FetchedRecords;
-import io.bullpen.environment.log.LogPartition;
-import io.bullpen.environment.log.OffsetRange;
-import io.bullpen.environment.log.PartitionFetch;
-import io.bullpen.environment.log.QuotaBackoff;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.plan.table.SchemaHistory;
-import io.bullpen.state.MemoryAccount;
 import io.bullpen.state.StateStore;
 import io.bullpen.statistics.RowSampler;
 import io.bullpen.statistics.SampleReport;
@@ -32,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a shard's partitions of one stream: it fetches what its {@link FetchSchedule} selects, and passes the records to a {@link RecordConsumer}. */
@@ -42,7 +34,7 @@ public final class SourceReader {
     private final ShardAssignment task;
     private final TaskHost host;
     private final Scope scope;
-    
+
     private final TaskCounters counters;
     private final DataflowInput input;
     private final StreamEntry stream;
@@ -54,13 +46,13 @@ public final class SourceReader {
 
     private final RowBuffer buffer;
     private final RecordConsumer consumer;
-    
+
     private final SharedDecoding sharedDecoding;
     private final PartitionFetcher fetcher;
     private final FetchSchedule schedule;
     private final EndOffsetSampler endOffsetSampler;
     private final ArchiveWait archiveWait;
-    
+
     private TruncationGuard truncationGuard;
     /** How far earlier generations have read, until the next fetch confirms it. */
     private @Nullable Map<Integer, ReadPosition> unconfirmedPositions;
@@ -68,7 +60,7 @@ public final class SourceReader {
     private long catalogVersion;
     private long heldVersion = -1;
     private boolean fetching;
-    
+
     private long fetchStartMillis;
     private @Nullable Runnable heldFetch;
 
@@ -88,7 +80,7 @@ public final class SourceReader {
         this.task = task;
         this.host = host;
         this.scope = scope;
-        
+
         this.counters = counters;
         this.input = input;
         this.stream = stream;
@@ -96,7 +88,8 @@ public final class SourceReader {
         this.progressListener = progressListener;
         classifier = new RecordClassifier(stream);
         fetcher = new PartitionFetcher(host, scope, task.dataflow(), stream);
- endOffsetSampler = new EndOffsetSampler(scope, host.getLog(), stream.table().topic(), partitions);
+        endOffsetSampler =
+                new EndOffsetSampler(scope, host.getLog(), stream.table().topic(), partitions);
         archiveWait = new ArchiveWait(scope, host.getLog(), stream.table().topic());
         sharedDecoding = new SharedDecoding(stream, host.getSettings(), host.getWorkQueue(task.id()));
         sideOutputs = new SideOutputs(task, host.getNamespace(), counters, input, stream, sink);
@@ -108,7 +101,7 @@ public final class SourceReader {
                 task.dataflow().listTables().size());
         schedule = new FetchSchedule(task, host, scope, store.getReservation(), buffer, partitions);
         scope.schedulePeriodically(QUOTA_CHECK_MILLIS, this::tryFetch);
-        
+
         consumer = new RecordConsumer(
                 task.getCheckpoint().position(),
                 scope,
@@ -212,7 +205,9 @@ public final class SourceReader {
             fetchRecords(selected);
         } else {
             scope.whenDone(
-                    fetcher.confirmPositions(partitions, unconfirmedPositions), _ -> resumeFetching(), this::onFetchFailure);
+                    fetcher.confirmPositions(partitions, unconfirmedPositions),
+                    _ -> resumeFetching(),
+                    this::onFetchFailure);
             unconfirmedPositions = null;
         }
     }
@@ -227,7 +222,10 @@ public final class SourceReader {
                 heavyPartition == null
                         ? fetch
                         : sharedDecoding.shareFetch(
-                                fetch, heavyPartition.getIndex(), selected.indexOf(heavyPartition), classifier.getHistory()),
+                                fetch,
+                                heavyPartition.getIndex(),
+                                selected.indexOf(heavyPartition),
+                                classifier.getHistory()),
                 results -> {
                     for (int index = 0; index < selected.size(); index++) {
                         selected.get(index)
@@ -292,8 +290,8 @@ public final class SourceReader {
         partition.getReachability().onAnswer(scope.getElapsedMillis());
         SourcePoint start = partition.getPoint();
         if (fetched.nextOffset() > start.offset()) {
- schedule.onRecords();
-}
+            schedule.onRecords();
+        }
         FetchedRecords consumed = consumer.consumeRecords(
                 partition, fetched, maxBytes, partition.equals(heavyPartition) ? sharedDecoding : null);
         boolean newEpoch = truncationGuard.admitFetch(start, consumed, classifier.getHistory());

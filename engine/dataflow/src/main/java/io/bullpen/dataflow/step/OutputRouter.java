@@ -1,17 +1,17 @@
 package io.bullpen.dataflow.step;
 
-import io.bullpen.dataflow.memory.PageStore;
-import io.bullpen.data.ByteSlice;
-import io.bullpen.data.lz4.CompressionPolicy;
-import io.bullpen.data.lz4.RecordsCompressor;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.OutputPositions;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.ShardMap;
+import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
+import io.bullpen.data.lz4.CompressionPolicy;
+import io.bullpen.data.lz4.RecordsCompressor;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.graph.output.PagedChunk;
+import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.HashMap;
 import java.util.Map;

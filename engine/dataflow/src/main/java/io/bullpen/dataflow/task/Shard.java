@@ -86,7 +86,9 @@ final class Shard {
         var context = new GraphContext(
                 links.getLocation(), pages, task.strings(), ownQueue, ownQueue, scope::getElapsedNanos);
         var graphs = new GraphSwitcher(assignment, context, host.getPlanCache(), scope, store, readers);
-        var router = new OutputRouter(assignment.shard(), pages,
+        var router = new OutputRouter(
+                assignment.shard(),
+                pages,
                 task.links().getShardMap(),
                 assignment.getGeneration().recovery().outputs(),
                 settings.maxStepBytes());

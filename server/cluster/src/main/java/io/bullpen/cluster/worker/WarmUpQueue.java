@@ -77,7 +77,9 @@ final class WarmUpQueue {
      */
     private long computeDurationMillis(int queryCount) {
         double share = (double) queryCount
-                / queryCountsByDataflow.values().stream().mapToInt(Integer::intValue).sum();
+                / queryCountsByDataflow.values().stream()
+                        .mapToInt(Integer::intValue)
+                        .sum();
         return (long) (limitMillis * share * share);
     }
 
