@@ -79,3 +79,35 @@ continued it with the old version's state, which gave other rows. It now replays
 
 In seed 56, a successor without windows took over the rows of an open window, but skipped those below the failure's positions, which
 were in no result. The positions now stop applying once a version has completed them.
+
+## Failing a query without a restart
+
+A refused topic restarted the dataflow, and one without replicas stalled it for 75 s, or for good if a partition had no leader.
+
+| Option | Outcome |
+| --- | --- |
+| Hold the topic's rows, and commit them in transactions of their own | Rejected. No checkpoint can pass those rows, so the query must fail in the end anyway, and a restart would then replay the whole wait. |
+| Divert the rows to a topic of Bullpen's, and forward them later | Rejected. Checkpoints would go on, but `RESUME`, `DROP`, the verifier and every reader of the committed time would need to know that backlog. |
+| Let the writer abort and continue under the same ID | Rejected. Kafka omits the abort marker of a partition without a leader, and the next commit of that producer would commit the hanging rows. |
+| Let the writer guess the blocked topics from its pending requests | Rejected. A request has all partitions of one broker, and after a broker's failure the writer waits before it sends any. |
+| **New writers in the same generation, and the failure at the last checkpoint** | Chosen. The positions come from the position topic and the query resumes in a dataflow of its own, both as after a restart. |
+
+The leader, not each worker, looks up which topics lack replicas, once a second while some commit takes longer than that. During an ordinary election the metadata shows none.
+
+The failure changes the catalog *below* the tasks' position, which nothing else does. Three things would go wrong without a rule:
+
+- Two shards could build the graph of one cut, one before and one after the failure. So the leader waits until a task has committed beyond the last cut.
+- A checkpoint that was open could complete without the copies of the query's state. So it is discarded, and no task reports the new epoch while one is being committed.
+- Readers would take the dataflow's committed time for that of the omitted query. So that time stands still until the failure is recorded.
+
+**Wrong at first:** the leader waited for the fence of the old writers. That took 10 s with too few replicas, and did not end without a leader, so the query stayed `running` and no checkpoint completed.
+The tasks know the outcome of every old transaction, so the fence now only starts the aborts, and `StalledWriterFencer` completes it.
+
+One of three bundled brokers was killed, on three shared cores at 100 records/s, once for each case. The figure is the greatest age of the other query's newest row, sampled each second. It includes the election.
+
+| the first query's topic | before | now |
+| --- | --- | --- |
+| `min.insync.replicas=3` | 75 s | 5.4 s |
+| one replica, on that broker | until the broker returns | 5.3 s |
+
+Not done: a topic that is slow but has its replicas is not recognized. An operator's exception still restarts the dataflow.

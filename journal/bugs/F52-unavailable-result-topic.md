@@ -23,7 +23,9 @@ now omits such a partition if neither its producer state nor another partition s
 
 **Script.** It passes: the other query resumed 75 s after the kill. That run, and one that killed the leader of the topic, met a stalled commit. No run has met the missing end offset since its fix.
 
-**Open.** A result partition without a leader still stalls its dataflow (expected failure `BrokerFailureTest.fencesAWriterWhileOneTopicHasNoLeader`). Skipping it is unsafe:
+**Second fix.** The other queries [continue under new writers](../failure-isolation.md#failing-a-query-without-a-restart) after about a second, also if the partition has no leader (`TopicIsolationTest`).
+
+**Open.** A result partition without a leader still stalls a *recovery* that must fence a transaction in it (expected failure `BrokerFailureTest.fencesAWriterWhileOneTopicHasNoLeader`). Skipping it is unsafe:
 it may hold the only commit marker of a split transaction, or Kafka may omit its marker, and no later step repairs either.
 
 **Tests.** If the fencer accepts no stalled transaction, the broker test fails with "have not all ended".

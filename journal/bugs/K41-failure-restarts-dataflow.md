@@ -1,10 +1,10 @@
 # K41: One query's failure restarts its whole dataflow
 
-- State: open
-- Test: expected failure `QueryFailureTest.keepsTheOtherQueriesRunningWhenOneFails`
+- State: partly fixed
+- Test: `QueryFailureTest.keepsTheOtherQueriesRunningWhenOneFails`, `TopicIsolationTest`
 - Found by: the project's own record
 
-All queries of a task commit in one transaction, so a refused write fails the generation, and the others pause for a recovery. These designs were examined, and none was built:
+All queries of a task commit in one transaction, so a refused write fails the generation, and the others pause for a recovery. These designs were examined first:
 
 | option | finding |
 | --- | --- |
@@ -13,3 +13,5 @@ All queries of a task commit in one transaction, so a refused write fails the ge
 | The same, with a position per query | The next checkpoint replaces the only state from which the failed query can resume, so `RESUME` would need the whole source |
 
 Each trades a stall of seconds for a risk to exactly-once output.
+
+**Fix.** A refused or deleted topic now fails its query [within the generation](../failure-isolation.md#failing-a-query-without-a-restart). An operator that throws still restarts the dataflow.

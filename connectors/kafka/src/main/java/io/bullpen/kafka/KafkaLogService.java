@@ -269,6 +269,13 @@ public final class KafkaLogService implements LogService {
     }
 
     @Override
+    public CompletableFuture<List<String>> selectUnwritableTopics(List<String> topics) {
+        return callOnIdleSession(
+                "describe %d topics".formatted(topics.size()),
+                session -> session.callWithRetries(() -> TopicClient.selectTopicsWithoutReplicas(session, topics)));
+    }
+
+    @Override
     public CompletableFuture<List<OffsetRange>> listOffsets(String topic) {
         return callOnIdleSession(
                 "list the offsets of topic \"%s\"".formatted(topic),

@@ -1,6 +1,7 @@
 package io.bullpen.kafka;
 
 import io.bullpen.environment.WorkQueue;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,8 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
     private final TransactionCoordinatorClient coordinator;
     private final CommitFence fence;
     private final String commitAction;
+    private final AtomicReference<Outcome> outcome = new AtomicReference<>(Outcome.UNDECIDED);
+
     private ProducerIdentity producer;
     private boolean epochUsed;
 
@@ -39,6 +43,13 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
     private long knownDisconnectCount;
 
     private CompletableFuture<?> preparation = CompletableFuture.allOf();
+
+    /** The decision about the last transaction that was submitted. */
+    private enum Outcome {
+        UNDECIDED,
+        COMMITTING,
+        ABANDONED
+    }
 
     /** Fences earlier writers. Runs on the session's thread. */
     KafkaLogWriter(BrokerSession session, BatchEncoder encoder, String transactionalId) {
@@ -63,6 +74,7 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
     /** The transaction begins meanwhile, which takes a replicated write. */
     @Override
     public Write startWrite(List<RecordChunk> chunks, boolean commits, WorkQueue queue) {
+        outcome.compareAndSet(Outcome.COMMITTING, Outcome.UNDECIDED);
         CompletableFuture<Void> copied = new CompletableFuture<>();
         CompletableFuture<BatchSet> batches = encoder.encodeChunks(chunks, queue)
                 .whenComplete((_, failure) -> {
@@ -73,6 +85,15 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
                     }
                 });
         return new Write(copied, submitPart(chunks, batches, commits));
+    }
+
+    @Override
+    public boolean tryAbandon() {
+        if (outcome.compareAndExchange(Outcome.UNDECIDED, Outcome.ABANDONED) == Outcome.COMMITTING) {
+            return false;
+        }
+        close();
+        return true;
     }
 
     @Override
@@ -131,6 +152,10 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
         Map<LogPartition, OffsetRange> offsets = writePart(partitions, batches, /* hasSeveralParts= */ false);
         // The coordinator refuses to commit a transaction without partitions.
         if (sender != null) {
+            if (outcome.compareAndExchange(Outcome.UNDECIDED, Outcome.COMMITTING) == Outcome.ABANDONED) {
+                throw new LogException(
+                        LogException.Reason.FENCED, "cannot %s: it was abandoned".formatted(commitAction), null);
+            }
             sender = null;
             lastPartitions = Set.copyOf(openPartitions);
             openPartitions.clear();

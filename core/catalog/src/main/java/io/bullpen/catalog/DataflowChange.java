@@ -5,7 +5,6 @@ import io.bullpen.environment.log.OffsetRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 
 /**
  * Changes one part of a {@link DataflowEntry}. The entry lists every task and every worker reads the catalog, so recording
@@ -19,72 +18,57 @@ public sealed interface DataflowChange {
         return new CatalogChange.ChangeDataflow(dataflowId, this);
     }
 
-    private static DataflowEntry changeGeneration(DataflowEntry dataflow, UnaryOperator<Generation> change) {
-        return dataflow.withGeneration(change.apply(Objects.requireNonNull(dataflow.generation())));
+    /** A transition between two {@link GenerationState}s. */
+    @Stored("OfGeneration")
+    sealed interface OfGeneration extends DataflowChange {
+        @Override
+        default DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
+            Generation current = dataflow.generation();
+            return dataflow.withGeneration(
+                    current == null && this instanceof ProposeGeneration
+                            ? dataflow.proposeGeneration()
+                            : Objects.requireNonNull(current).applyChange(this, catalog.listAssignedSlots()));
+        }
     }
 
     /** Records the next generation number, which stops the tasks of the current generation and of its standbys. */
     @Stored("ProposeGeneration")
-    record ProposeGeneration() implements DataflowChange {
-        @Override
-        public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
-            return dataflow.withGeneration(dataflow.proposeGeneration());
-        }
-    }
+    record ProposeGeneration() implements OfGeneration {}
 
     /** Starts the proposed generation. {@code slots} are relative to {@link Catalog#listAssignedSlots}. */
     @Stored("ActivateGeneration")
     record ActivateGeneration(
             @Stored("slots") SlotChanges slots,
-            @Stored("recovery") Generation.Recovery recovery) implements DataflowChange {
-        @Override
-        public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
-            return changeGeneration(
-                    dataflow, proposed -> proposed.activateTasks(slots.applyTo(catalog.listAssignedSlots()), recovery));
-        }
-    }
+            @Stored("recovery") Generation.Recovery recovery) implements OfGeneration {}
 
     /** Starts a standby of the active generation. {@code slots} are relative to {@link Catalog#listAssignedSlots}. */
     @Stored("AddStandby")
     record AddStandby(
             @Stored("slots") SlotChanges slots,
-            @Stored("checkpoint") Checkpoint checkpoint) implements DataflowChange {
-        @Override
-        public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
-            return changeGeneration(
-                    dataflow, active -> active.withStandby(slots.applyTo(catalog.listAssignedSlots()), checkpoint));
-        }
-    }
+            @Stored("checkpoint") Checkpoint checkpoint) implements OfGeneration {}
 
     /** Stops a standby. It has written nothing, so it needs no fence. */
     @Stored("RemoveStandby")
-    record RemoveStandby(@Stored("number") int number) implements DataflowChange {
-        @Override
-        public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
-            return changeGeneration(dataflow, active -> active.withoutStandby(number));
-        }
-    }
+    record RemoveStandby(@Stored("number") int number) implements OfGeneration {}
 
     /** Is {@link ProposeGeneration} for a standby, whose tasks keep running. */
     @Stored("ProposeTakeover")
-    record ProposeTakeover(@Stored("number") int number) implements DataflowChange {
-        @Override
-        public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
-            return changeGeneration(dataflow, active -> active.proposeTakeover(number));
-        }
-    }
+    record ProposeTakeover(@Stored("number") int number) implements OfGeneration {}
 
     /** Lets the proposed standby write the output that {@code recovery} does not cover. */
     @Stored("CompleteTakeover")
-    record CompleteTakeover(@Stored("recovery") Generation.Recovery recovery) implements DataflowChange {
-        @Override
-        public DataflowEntry applyTo(DataflowEntry dataflow, Catalog catalog) {
-            return changeGeneration(
-                    dataflow,
-                    proposed -> proposed.activateTasks(
-                            proposed.standbys().getFirst().tasks(), recovery));
-        }
-    }
+    record CompleteTakeover(@Stored("recovery") Generation.Recovery recovery) implements OfGeneration {}
+
+    /** Makes the running tasks continue with new writers, which omit the topics of {@code failures}. No checkpoint completes meanwhile. */
+    @Stored("RetireWriters")
+    record RetireWriters(@Stored("failures") List<WriteFailure> failures) implements OfGeneration {}
+
+    /**
+     * Notes that the retired writers are fenced. The same transaction fails the queries of the omitted topics at the last
+     * {@code checkpoint}, from whose files the tasks then save their state.
+     */
+    @Stored("CompleteIsolation")
+    record CompleteIsolation(@Stored("checkpoint") Checkpoint checkpoint) implements OfGeneration {}
 
     /** Sets {@link DataflowEntry#error}. */
     @Stored("SetError")

@@ -145,7 +145,7 @@ public record DataflowEntry(
 
     /** Returns true if its writers are fenced, and it has no tasks for now or for good. */
     public boolean isStopped() {
-        return generation != null && generation.active() && generation.tasks().isEmpty();
+        return generation != null && generation.getState() instanceof GenerationState.Stopped;
     }
 
     /** Returns {@link Generation#listCopies}. */
@@ -156,7 +156,7 @@ public record DataflowEntry(
     /** Returns the successor of the current generation, not yet active. */
     public Generation proposeGeneration() {
         if (generation != null) {
-            return new Generation(generation.lastNumber() + 1, false, generation.tasks(), generation.recovery());
+            return generation.proposeSuccessor();
         }
         Checkpoint start = Checkpoint.createInitial(Position.atTime(startNanos), startPoints);
         return new Generation(

@@ -8,12 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One assignment of a dataflow to workers.
+ * One assignment of a dataflow to workers. {@link #getState} interprets these stored fields.
  *
  * @param number increases with every assignment
  * @param active true once all earlier generations are fenced and {@code recovery} describes what they committed
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param standbys the inactive generations that compute the same rows as this active one. During a takeover, the one
  *     that has {@code number}.
  * @param lastNumber the highest number that any generation of the dataflow has had
+ * @param writers those of {@code tasks}
  */
 public record Generation(
         @Stored("number") int number,
@@ -29,9 +31,12 @@ public record Generation(
         @Stored("tasks") List<TaskSlot> tasks,
         @Stored("recovery") Recovery recovery,
         @Stored(value = "standbys", defaultJson = "[]") List<Generation> standbys,
-        @Stored(value = "lastNumber", defaultJson = "0") int lastNumber) {
+        @Stored(value = "lastNumber", defaultJson = "0") int lastNumber,
+
+        @Stored(value = "writers", defaultJson = WriterEpochs.INITIAL_JSON)
+        WriterEpochs writers) {
     public Generation(int number, boolean active, List<TaskSlot> tasks, Recovery recovery) {
-        this(number, active, tasks, recovery, List.of(), number);
+        this(number, active, tasks, recovery, List.of(), number, WriterEpochs.INITIAL);
     }
 
     public Generation {
@@ -93,6 +98,16 @@ public record Generation(
                     generationNumber, checkpoint, outputs, sideOutputOffsets, readPositions, rowCounts, topicId);
         }
 
+        Recovery withCheckpoint(Checkpoint later) {
+            return new Recovery(
+                    generationNumber, later, outputs, sideOutputOffsets, readPositions, rowCounts, positionTopicId);
+        }
+
+        Recovery withRowCounts(RowCounts counts) {
+            return new Recovery(
+                    generationNumber, checkpoint, outputs, sideOutputOffsets, readPositions, counts, positionTopicId);
+        }
+
         /** Returns the furthest position that is committed beyond the checkpoint, or {@link Position#BEGINNING}. */
         public Position findReplayEnd() {
             return outputs.positions().stream()
@@ -112,6 +127,23 @@ public record Generation(
         }
     }
 
+    public GenerationState getState() {
+        if (!active) {
+            if (recovery.generationNumber() == number) {
+                return new GenerationState.Standby();
+            }
+            return standbys.isEmpty()
+                    ? new GenerationState.Proposed()
+                    : new GenerationState.TakingOver(standbys.getFirst());
+        }
+        if (tasks.isEmpty()) {
+            return new GenerationState.Stopped();
+        }
+        return writers.failures().isEmpty()
+                ? new GenerationState.Running(standbys)
+                : new GenerationState.Isolating(writers.failures());
+    }
+
     /** Returns the generations whose tasks should run: this one if it is active, and the standbys. */
     public List<Generation> listCopies() {
         return active ? Stream.concat(Stream.of(this), standbys.stream()).toList() : standbys;
@@ -129,48 +161,86 @@ public record Generation(
         return tasks.stream().map(TaskSlot::workerId).collect(Collectors.toCollection(TreeSet::new));
     }
 
-    Generation withStandby(List<TaskSlot> slots, Checkpoint checkpoint) {
-        var start = new Recovery(lastNumber + 1, checkpoint, OutputPositions.NONE, Map.of(), Map.of(), RowCounts.ZERO);
-        Generation added = new Generation(lastNumber + 1, false, slots, start);
-        List<Generation> all =
-                Stream.concat(standbys.stream(), Stream.of(added)).toList();
-        return new Generation(number, active, tasks, recovery, all, added.number);
+    /**
+     * Returns the generation that follows {@code change}, which must be possible in this one's state.
+     *
+     * @param assignedSlots the slots to which those of {@code change} are relative
+     */
+    Generation applyChange(DataflowChange.OfGeneration change, List<TaskSlot> assignedSlots) {
+        GenerationState state = getState();
+        return switch (change) {
+            case DataflowChange.ProposeGeneration _ -> proposeSuccessor();
+            case DataflowChange.ActivateGeneration activation
+            when state instanceof GenerationState.Proposed ->
+                activateTasks(activation.slots().applyTo(assignedSlots), activation.recovery());
+            case DataflowChange.AddStandby addition
+            when state instanceof GenerationState.Running ->
+                addStandby(addition.slots().applyTo(assignedSlots), addition.checkpoint());
+            case DataflowChange.RemoveStandby(int removed)
+            when state instanceof GenerationState.Running ->
+                new Generation(
+                        number, true, tasks, recovery, selectStandbys(other -> other != removed), lastNumber, writers);
+            // The other standbys end, because they may be ahead of the one that takes over, and so of its next cut.
+            case DataflowChange.ProposeTakeover(int successor)
+            when state instanceof GenerationState.Running ->
+                new Generation(
+                        successor,
+                        false,
+                        tasks,
+                        recovery,
+                        selectStandbys(other -> other == successor),
+                        lastNumber,
+                        writers);
+            case DataflowChange.CompleteTakeover(Recovery start)
+            when state instanceof GenerationState.TakingOver(Generation successor) ->
+                activateTasks(successor.tasks, start);
+            // A standby may not have reached the checkpoint at which the queries will fail.
+            case DataflowChange.RetireWriters(List<WriteFailure> failures)
+            when state instanceof GenerationState.Running || state instanceof GenerationState.Isolating ->
+                new Generation(number, true, tasks, recovery, List.of(), lastNumber, writers.startEpoch(failures));
+            case DataflowChange.CompleteIsolation(Checkpoint checkpoint)
+            when state instanceof GenerationState.Isolating ->
+                new Generation(
+                        number,
+                        true,
+                        tasks,
+                        recovery.withCheckpoint(checkpoint),
+                        List.of(),
+                        lastNumber,
+                        writers.completeIsolation());
+            default ->
+                throw new IllegalStateException("%s is impossible for generation %d, which is %s"
+                        .formatted(
+                                change.getClass().getSimpleName(),
+                                number,
+                                state.getClass().getSimpleName()));
+        };
     }
 
-    Generation withoutStandby(int standbyNumber) {
-        List<Generation> others = standbys.stream()
-                .filter(standby -> standby.number != standbyNumber)
-                .toList();
-        return new Generation(number, active, tasks, recovery, others, lastNumber);
-    }
-
-    /** The other standbys end, because they may be ahead of the one that takes over, and so of its next cut. */
-    Generation proposeTakeover(int standbyNumber) {
-        List<Generation> successor = standbys.stream()
-                .filter(standby -> standby.number == standbyNumber)
-                .toList();
-        return new Generation(standbyNumber, false, tasks, recovery, successor, lastNumber);
-    }
-
-    Generation activateTasks(List<TaskSlot> slots, Recovery start) {
-        return new Generation(number, true, slots, start, List.of(), lastNumber);
+    Generation proposeSuccessor() {
+        return new Generation(lastNumber + 1, false, tasks, recovery, List.of(), lastNumber + 1, writers);
     }
 
     Generation withAddedRows(RowCounts added) {
         RowCounts sums = RowCounts.sumCounts(List.of(recovery.rowCounts(), added), _ -> true);
-        return new Generation(
-                number,
-                active,
-                tasks,
-                new Recovery(
-                        recovery.generationNumber(),
-                        recovery.checkpoint(),
-                        recovery.outputs(),
-                        recovery.sideOutputOffsets(),
-                        recovery.readPositions(),
-                        sums,
-                        recovery.positionTopicId()),
-                standbys,
-                lastNumber);
+        return new Generation(number, active, tasks, recovery.withRowCounts(sums), standbys, lastNumber, writers);
+    }
+
+    private Generation addStandby(List<TaskSlot> slots, Checkpoint checkpoint) {
+        var start = new Recovery(lastNumber + 1, checkpoint, OutputPositions.NONE, Map.of(), Map.of(), RowCounts.ZERO);
+        Generation added = new Generation(lastNumber + 1, false, slots, start);
+        List<Generation> all =
+                Stream.concat(standbys.stream(), Stream.of(added)).toList();
+        return new Generation(number, true, tasks, recovery, all, added.number, writers);
+    }
+
+    private List<Generation> selectStandbys(IntPredicate numberFilter) {
+        return standbys.stream()
+                .filter(standby -> numberFilter.test(standby.number))
+                .toList();
+    }
+
+    private Generation activateTasks(List<TaskSlot> slots, Recovery start) {
+        return new Generation(number, true, slots, start, List.of(), lastNumber, WriterEpochs.INITIAL);
     }
 }

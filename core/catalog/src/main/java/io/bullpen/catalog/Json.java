@@ -9,6 +9,8 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Stored;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.stream.Stream;
 
 /**
  * Converts records to and from JSON. A value of a sealed type is tagged with the name of its class. A {@link Stored}
@@ -23,7 +25,8 @@ public final class Json {
     public Json(Class<?>... sealedTypes) {
         StoredIntrospector.configureMapper(mapper);
         for (Class<?> type : sealedTypes) {
-            mapper.addMixIn(type, Tagged.class).registerSubtypes(type.getPermittedSubclasses());
+            mapper.addMixIn(type, Tagged.class)
+                    .registerSubtypes(streamImplementations(type).toArray(Class<?>[]::new));
         }
     }
 
@@ -48,6 +51,12 @@ public final class Json {
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    private static Stream<Class<?>> streamImplementations(Class<?> type) {
+        return type.isSealed()
+                ? Arrays.stream(type.getPermittedSubclasses()).flatMap(Json::streamImplementations)
+                : Stream.of(type);
     }
 
     @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

@@ -2,11 +2,14 @@ package io.bullpen.catalog;
 
 import io.bullpen.environment.log.LogPartition;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The names of the topics and transactional IDs of one Bullpen cluster. */
 public record Namespace(String prefix) {
     public static final Namespace DEFAULT = new Namespace("bullpen");
+
+    private static final int WRITERS_PER_EPOCH = 2;
 
     public Namespace {
         // Without dots, no prefix can extend into the names of another.
@@ -106,10 +109,16 @@ public record Namespace(String prefix) {
         return getOutputWriterPrefix(dataflowId) + generation + "." + task;
     }
 
-    /** Returns the IDs under which a task commits its output in turn. Formats 1 to 3 used only the first. */
-    public List<String> listOutputWriterIds(int dataflowId, int generation, int task) {
-        String firstId = getOutputWriterId(dataflowId, generation, task);
-        return List.of(firstId, firstId + ".1");
+    /** Returns the ID of a task's writer number {@code writerIndex}, counted over all epochs. Formats 1 to 3 had only the first. */
+    public String getOutputWriterId(int dataflowId, int generation, int task, int writerIndex) {
+        return getOutputWriterId(dataflowId, generation, task) + (writerIndex == 0 ? "" : "." + writerIndex);
+    }
+
+    /** Returns the IDs under which a task commits its output in turn, during one of the {@link WriterEpochs}. */
+    public List<String> listOutputWriterIds(int dataflowId, int generation, int task, int epoch) {
+        return IntStream.range(epoch * WRITERS_PER_EPOCH, (epoch + 1) * WRITERS_PER_EPOCH)
+                .mapToObj(writerIndex -> getOutputWriterId(dataflowId, generation, task, writerIndex))
+                .toList();
     }
 
     public String getOutputWriterPrefix(int dataflowId) {

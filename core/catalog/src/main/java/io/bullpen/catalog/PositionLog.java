@@ -46,11 +46,11 @@ public final class PositionLog {
     }
 
     /**
-     * Every output that {@code task} writes is committed below {@code position}, as are these side outputs.
+     * The outputs that {@code task} writes are committed up to {@link #toWriterPosition}, as are these side outputs.
      *
      * @param readPositions how far {@code task} has read each of its source partitions
      * @param rowCounts the records that {@code task} has committed in this generation
-     * @param writerIndex which of {@link Namespace#listOutputWriterIds} wrote this record
+     * @param writerIndex which writer of the task wrote this record
      */
     @Stored("WriterProgress")
     public record WriterProgress(
@@ -64,8 +64,18 @@ public final class PositionLog {
             RowCounts rowCounts,
 
             @Stored(value = "writerIndex", defaultJson = "0")
-            int writerIndex)
-            implements Progress {}
+            int writerIndex,
+
+            @Stored(value = "resultPositions", defaultJson = "{}")
+            Map<Integer, Position> resultPositions,
+
+            @Stored(value = "omittedPositions", defaultJson = "{}")
+            Map<Integer, Position> omittedPositions)
+            implements Progress {
+        WriterPosition toWriterPosition() {
+            return new WriterPosition(position, resultPositions, omittedPositions);
+        }
+    }
 
     /** The dataflow's last complete checkpoint. */
     @Stored("CheckpointProgress")
@@ -126,9 +136,8 @@ public final class PositionLog {
             ByteWriter payload = new ByteWriter();
             StoredFormat.POSITION.decodeValue(/* offset= */ -1, value, payload);
             return JSON.decodeValue(decompressValue(payload.toSlice()), Progress.class) instanceof WriterProgress writer
-                    ? Optional.of(namespace
-                            .listOutputWriterIds(dataflowId, writer.generation(), writer.task())
-                            .get(writer.writerIndex()))
+                    ? Optional.of(namespace.getOutputWriterId(
+                            dataflowId, writer.generation(), writer.task(), writer.writerIndex()))
                     : Optional.empty();
         } catch (QueryException _) {
             // readRecovery reports an unreadable record if it needs that one.
@@ -221,14 +230,14 @@ public final class PositionLog {
         Checkpoint checkpoint = inherited.checkpoint();
         Map<Integer, Long> sideOutputOffsets = new TreeMap<>(inherited.sideOutputOffsets());
         Map<Integer, ReadPosition> readPositions = new TreeMap<>(inherited.readPositions());
-        Map<Integer, Position> positionsByTask = new HashMap<>();
+        Map<Integer, WriterPosition> positionsByTask = new HashMap<>();
         List<RowCounts> rowCounts = new ArrayList<>(List.of(inherited.rowCounts()));
         for (Progress progress : committed) {
             switch (progress) {
                 case SavedPart _ -> {}
                 case CheckpointProgress complete -> checkpoint = complete.checkpoint();
                 case WriterProgress writer -> {
-                    positionsByTask.put(writer.task(), writer.position());
+                    positionsByTask.put(writer.task(), writer.toWriterPosition());
                     rowCounts.add(writer.rowCounts());
                     writer.sideOutputOffsets()
                             .forEach((partition, offset) -> sideOutputOffsets.merge(partition, offset, Math::max));
@@ -248,7 +257,9 @@ public final class PositionLog {
                     // A writer that failed during its replay is behind the position that it inherited.
                     Position position = Position.max(
                             inheritedPositions.getPosition(query.id(), output),
-                            positionsByTask.getOrDefault(task, Position.BEGINNING));
+                            positionsByTask
+                                    .getOrDefault(task, WriterPosition.of(Position.BEGINNING))
+                                    .getPosition(query.id(), output));
                     return Position.max(position, start);
                 });
         Set<Integer> queryIds =

@@ -22,6 +22,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.protocol.QueryDiagnostics;
 import io.bullpen.dataflow.protocol.RecentOutcomes;
 import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.dataflow.protocol.WriterStatus;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.plan.table.StreamTable;
@@ -231,7 +232,18 @@ class ConsoleServerTest {
         changes.add(dataflow.withGeneration(dataflow.proposeGeneration()));
         cluster.catalog = Catalog.EMPTY.apply(changes);
         var task = new TaskStatus(
-                1, 1, 0, 0, partitions, RowCounts.ZERO, Map.of(), Map.of(), null, QueryDiagnostics.EMPTY, null);
+                1,
+                1,
+                0,
+                0,
+                partitions,
+                RowCounts.ZERO,
+                Map.of(),
+                Map.of(),
+                null,
+                QueryDiagnostics.EMPTY,
+                null,
+                WriterStatus.INITIAL);
         cluster.status = new ClusterStatus(List.of(new ClusterStatus.WorkerStatus(
                 "worker", "address", 1, ClusterStatus.State.ACTIVE, false, 0, List.of(task))));
         startServer(createEngine(), null);

@@ -10,6 +10,7 @@ import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.dataflow.protocol.QueryDiagnostics;
 import io.bullpen.dataflow.protocol.RecentOutcomes;
 import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.dataflow.protocol.WriterStatus;
 import io.bullpen.session.status.DataflowProgress;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +86,8 @@ class RateHistoryTest {
                 Map.of(),
                 null,
                 QueryDiagnostics.EMPTY,
-                null);
+                null,
+                WriterStatus.INITIAL);
         return new DataflowProgress(
                 new DataflowEntry(dataflowId, new QueryGroup(List.of("events"), dataflowId), 0, List.of(), true),
                 List.of(task),

@@ -62,6 +62,11 @@ final class DryRunLog implements LogService {
     }
 
     @Override
+    public CompletableFuture<List<String>> selectUnwritableTopics(List<String> topics) {
+        return log.selectUnwritableTopics(topics);
+    }
+
+    @Override
     public CompletableFuture<List<OffsetRange>> listOffsets(String topic) {
         return log.listOffsets(topic);
     }

@@ -14,6 +14,7 @@ import io.bullpen.dataflow.protocol.QueryDiagnostics;
 import io.bullpen.dataflow.protocol.RecentOutcomes;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.dataflow.protocol.WriterStatus;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -146,7 +147,8 @@ class StatusStatementsTest extends SessionFixture {
                 Map.of(TaskMetric.LATE_RECORDS, 3L),
                 null,
                 QueryDiagnostics.EMPTY,
-                null);
+                null,
+                WriterStatus.INITIAL);
         control.status = new ClusterStatus(List.of(new ClusterStatus.WorkerStatus(
                         "w1", "host:1", 1, ClusterStatus.State.ACTIVE, false, 20, List.of(task))))
                 .withFigures(

@@ -123,7 +123,7 @@ public final class SimulatedLog {
         }
     }
 
-    /** While {@code available} is false, a write to topic {@code name} fails without naming it, as for a lack of replicas. */
+    /** While {@code available} is false, a transaction with records for topic {@code name} waits, as for a lack of replicas. */
     public void setAvailable(String name, boolean available) {
         if (available) {
             unavailableTopics.remove(name);
@@ -342,6 +342,10 @@ public final class SimulatedLog {
         return getPartition(partition).readRecords(offset, Integer.MAX_VALUE, /* includesUncommitted= */ false);
     }
 
+    boolean isAvailable(String topic) {
+        return !unavailableTopics.contains(topic);
+    }
+
     boolean hasQuota() {
         return simulator.getElapsedMillis() < quotaEndMillis;
     }
@@ -451,15 +455,20 @@ public final class SimulatedLog {
             this.transactionalId = transactionalId;
         }
 
+        /** Returns false if {@code topic} lacks replicas, which keeps the transaction from ending. */
+        boolean tryReachTopic(String topic) {
+            requireCurrentEpoch();
+            if (!isAvailable(topic)) {
+                blockingTopicsById.put(transactionalId, topic);
+            }
+            return isAvailable(topic);
+        }
+
         OffsetRange appendChunk(RecordChunk chunk) {
             requireCurrentEpoch();
             String topic = chunk.partition().topic();
             if (readOnlyTopics.contains(topic)) {
                 throw new LogException(LogException.Reason.REFUSED, topic, "topic " + topic + " denies writes", null);
-            }
-            if (unavailableTopics.contains(topic)) {
-                blockingTopicsById.put(transactionalId, topic);
-                throw new LogException(LogException.Reason.UNAVAILABLE, "too few replicas are in sync", null);
             }
             if (openPartitions.isEmpty()) {
                 long startedId = transactionId;

@@ -20,6 +20,7 @@ import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.environment.log.RegistryTransport;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.environment.log.WriterIdParser;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ import java.util.stream.IntStream;
 final class SimulatedLogClient implements LogService {
     private static final int MAX_DELAY_MILLIS = 40;
     private static final int TOPIC_PROPAGATION_MILLIS = 1000;
+    private static final int RETRY_MILLIS = 200;
 
     private final Simulator simulator;
     private final SimulatedLog log;
@@ -79,6 +81,12 @@ final class SimulatedLogClient implements LogService {
         return sendRequest(() -> topics.stream()
                 .filter(topic -> log.describeTopic(topic).isEmpty())
                 .toList());
+    }
+
+    @Override
+    public CompletableFuture<List<String>> selectUnwritableTopics(List<String> topics) {
+        return sendRequest(
+                () -> topics.stream().filter(topic -> !log.isAvailable(topic)).toList());
     }
 
     @Override
@@ -351,6 +359,8 @@ final class SimulatedLogClient implements LogService {
         private final String transactionalId;
         private final SimulatedLog.Producer producer;
         private long throttleEndMillis;
+        private boolean committing;
+        private boolean abandoned;
 
         Writer(String transactionalId) {
             this.transactionalId = transactionalId;
@@ -360,7 +370,7 @@ final class SimulatedLogClient implements LogService {
         @Override
         public CompletableFuture<?> append(List<RecordChunk> chunks) {
             List<RecordChunk> copies = copyChunks(chunks);
-            return sendWrite(() -> appendChunks(copies));
+            return sendChunks(copies);
         }
 
         @Override
@@ -374,6 +384,7 @@ final class SimulatedLogClient implements LogService {
 
         @Override
         public Write startWrite(List<RecordChunk> chunks, boolean commits, WorkQueue queue) {
+            committing = false;
             CompletableFuture<List<RecordChunk>> copies = queue.submitItem(0, () -> copyChunks(chunks));
             return new Write(
                     CompletableFuture.allOf(copies),
@@ -392,11 +403,43 @@ final class SimulatedLogClient implements LogService {
 
         private CompletableFuture<Map<LogPartition, OffsetRange>> writeTransaction(List<RecordChunk> chunks) {
             return process.awaitCommitDelay(transactionalId)
-                    .thenCompose(_ -> sendWrite(() -> appendChunks(chunks)))
-                    .thenCompose(offsets -> sendWrite(() -> {
-                        producer.commitTransaction();
-                        return offsets;
-                    }));
+                    .thenCompose(_ -> sendChunks(chunks))
+                    .thenCompose(offsets -> {
+                        if (abandoned) {
+                            throw new LogException(LogException.Reason.FENCED, "the transaction was abandoned", null);
+                        }
+                        committing = true;
+                        return sendWrite(() -> {
+                            producer.commitTransaction();
+                            return offsets;
+                        });
+                    });
+        }
+
+        /** The chunks of a topic that lacks replicas are sent again, until the transaction times out. */
+        private CompletableFuture<Map<LogPartition, OffsetRange>> sendChunks(List<RecordChunk> chunks) {
+            List<RecordChunk> remaining = new ArrayList<>();
+            return sendWrite(() -> {
+                        Map<Boolean, List<RecordChunk>> chunksByAvailability = chunks.stream()
+                                .collect(Collectors.partitioningBy(chunk ->
+                                        producer.tryReachTopic(chunk.partition().topic())));
+                        remaining.addAll(chunksByAvailability.getOrDefault(false, List.of()));
+                        return appendChunks(chunksByAvailability.getOrDefault(true, List.of()));
+                    })
+                    .thenCompose(offsets -> remaining.isEmpty() || abandoned
+                            ? CompletableFuture.completedFuture(offsets)
+                            : process.awaitDelay(RETRY_MILLIS)
+                                    .thenCompose(_ -> sendChunks(remaining))
+                                    .thenApply(later -> {
+                                        offsets.putAll(later);
+                                        return offsets;
+                                    }));
+        }
+
+        @Override
+        public boolean tryAbandon() {
+            abandoned = !committing;
+            return abandoned;
         }
 
         @Override

@@ -4,10 +4,12 @@ import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.kafka.client.BrokerClient;
 import io.bullpen.kafka.client.BrokerSession;
 import io.bullpen.kafka.client.MissingPartitionException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
@@ -72,18 +74,31 @@ public record TopicClient(BrokerSession session, String topic) {
 
     /** Returns true if a partition has fewer replicas on running brokers than a write needs. Makes one attempt. */
     public boolean lacksLiveReplicas() {
+        return !selectTopicsWithoutReplicas(session, List.of(topic)).isEmpty();
+    }
+
+    /** Returns those {@code topics} for which {@link #lacksLiveReplicas} is true. It reads the settings only of those with a stopped replica. */
+    public static List<String> selectTopicsWithoutReplicas(BrokerSession session, List<String> topics) {
         Node broker = session.getMetadata().getAnyBroker();
-        MetadataResponse response = session.getMetadata().fetchMetadata(broker, List.of(topic));
-        var metadata = response.data().topics().find(topic);
-        if (!checkExistence(metadata.errorCode())) {
-            return false;
+        MetadataResponse response = session.getMetadata().fetchMetadata(broker, topics);
+        Set<Integer> liveIds = response.brokersById().keySet();
+        List<String> selected = new ArrayList<>();
+        for (var metadata : response.data().topics()) {
+            List<List<Integer>> degradedReplicas = metadata.partitions().stream()
+                    .map(partition -> partition.replicaNodes())
+                    .filter(ids -> !liveIds.containsAll(ids))
+                    .toList();
+            if (checkExistence(metadata.errorCode()) && !degradedReplicas.isEmpty()) {
+                int minInSyncCount =
+                        parseMinInSyncCount(new TopicClient(session, metadata.name()).readSettings(broker));
+                if (degradedReplicas.stream()
+                        .anyMatch(ids -> ids.stream().filter(liveIds::contains).count()
+                                < Math.min(ids.size(), minInSyncCount))) {
+                    selected.add(metadata.name());
+                }
+            }
         }
-        int minInSyncCount = parseMinInSyncCount(readSettings(broker));
-        return metadata.partitions().stream()
-                .map(partition -> partition.replicaNodes())
-                .anyMatch(ids ->
-                        ids.stream().filter(response.brokersById()::containsKey).count()
-                                < Math.min(ids.size(), minInSyncCount));
+        return selected;
     }
 
     /** Returns no value only if the topic stays missing for as long as brokers may take to learn of a new one. */

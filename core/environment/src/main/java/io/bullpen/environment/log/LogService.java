@@ -30,6 +30,9 @@ public interface LogService extends AutoCloseable {
     /** Returns those {@code topics} that are known not to exist, with one request. */
     CompletableFuture<List<String>> selectMissingTopics(List<String> topics);
 
+    /** Returns those {@code topics} that have a partition with fewer running replicas than a write needs. */
+    CompletableFuture<List<String>> selectUnwritableTopics(List<String> topics);
+
     /** Returns the topics whose names start with {@code prefix}, sorted. One that has just been created may be missing. */
     CompletableFuture<List<String>> listTopics(String prefix);
 

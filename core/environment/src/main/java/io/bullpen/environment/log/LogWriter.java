@@ -27,6 +27,12 @@ public interface LogWriter extends AutoCloseable {
      */
     Write startWrite(List<RecordChunk> chunks, boolean commits, WorkQueue queue);
 
+    /**
+     * Closes the writer and returns true, unless it has asked the log to commit the transaction of the last {@link #startWrite}.
+     * After a result of true, that transaction is never committed. Any thread may call it.
+     */
+    boolean tryAbandon();
+
     /** Commits a transaction without records, which extends {@code partition} by one offset. No byte quota delays it. */
     CompletableFuture<Void> commitMarker(LogPartition partition);
 

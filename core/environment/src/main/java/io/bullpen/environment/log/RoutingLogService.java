@@ -45,6 +45,11 @@ public final class RoutingLogService implements LogService {
     }
 
     @Override
+    public CompletableFuture<List<String>> selectUnwritableTopics(List<String> topics) {
+        return home.selectUnwritableTopics(topics);
+    }
+
+    @Override
     public CompletableFuture<List<OffsetRange>> listOffsets(String topic) {
         return routeCall(topic, LogService::listOffsets);
     }

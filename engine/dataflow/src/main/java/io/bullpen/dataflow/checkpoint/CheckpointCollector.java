@@ -90,6 +90,9 @@ public final class CheckpointCollector {
         }
         shardsWithCommittedOutput.clear();
         CheckpointPart whole = takeCombinedPart();
+        if (!timer.tryStartCommit()) {
+            return;
+        }
         Position position = timer.getPosition();
         Checkpoint checkpoint = new Checkpoint(position, whole.replayPoints(), whole.taskStates(), whole.indexFiles());
 

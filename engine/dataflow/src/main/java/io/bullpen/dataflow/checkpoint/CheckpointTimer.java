@@ -19,8 +19,17 @@ public final class CheckpointTimer {
     private Position position;
     private Position completePosition;
     private long openedMillis;
-    private boolean open;
+    private Phase phase = Phase.IDLE;
+    private boolean suspended;
     private long lastBytesPerTask;
+
+    private enum Phase {
+        IDLE,
+        OPEN,
+        /** The open checkpoint collects its parts, and is then not committed. */
+        DISCARDED,
+        COMMITTING
+    }
 
     public CheckpointTimer(Scheduler clock, Position restoredPosition) {
         this.clock = clock;
@@ -36,7 +45,8 @@ public final class CheckpointTimer {
 
     /** Returns true if a checkpoint at {@code end} is possible, and the last one began {@code intervalMillis} ago, by the clock or by progress. */
     public synchronized boolean isDue(Position end, long intervalMillis) {
-        return !open
+        return phase == Phase.IDLE
+                && !suspended
                 && end.isAbove(position)
                 && (getAgeMillis() >= intervalMillis || isDueByProgress(end, intervalMillis));
     }
@@ -64,9 +74,32 @@ public final class CheckpointTimer {
     }
 
     public synchronized void openCheckpoint(Position end) {
-        open = true;
+        phase = Phase.OPEN;
         position = end;
         openedMillis = clock.getElapsedMillis();
+    }
+
+    /** While {@code isSuspended}, the last complete checkpoint stays the last, unless one {@link #isCommitting}. */
+    public synchronized void setSuspended(boolean isSuspended) {
+        suspended = isSuspended;
+        if (suspended && phase == Phase.OPEN) {
+            phase = Phase.DISCARDED;
+        }
+    }
+
+    public synchronized boolean isCommitting() {
+        return phase == Phase.COMMITTING;
+    }
+
+    /** Follows the last part of the open checkpoint. Returns false if that has been discarded. */
+    synchronized boolean tryStartCommit() {
+        if (phase == Phase.DISCARDED) {
+            phase = Phase.IDLE;
+            position = completePosition;
+            return false;
+        }
+        phase = Phase.COMMITTING;
+        return true;
     }
 
     /** Returns the interval at which checkpoints of the last one's size cost little. */
@@ -76,7 +109,7 @@ public final class CheckpointTimer {
 
     public synchronized void completeCheckpoint(long bytesPerTask) {
         lastBytesPerTask = bytesPerTask;
-        open = false;
+        phase = Phase.IDLE;
         completePosition = position;
     }
 }

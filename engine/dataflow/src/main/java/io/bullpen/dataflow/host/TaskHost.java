@@ -54,6 +54,9 @@ public interface TaskHost {
     /** Sends a sample of the task's source rows to the leader. It may be lost. */
     void reportSample(TaskId task, String table, SampleReport report);
 
+    /** Sends the status of the tasks to the leader now. */
+    void reportStatus();
+
     /** Reports that the task has stopped. */
     void reportFailure(TaskId task, Throwable failure);
 }

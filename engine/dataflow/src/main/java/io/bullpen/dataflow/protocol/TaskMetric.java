@@ -28,8 +28,10 @@ public enum TaskMetric {
     MAX_SNAPSHOT_MILLIS,
     /** Gauge: the most steps that have been in progress at once. */
     MAX_PENDING_STEPS,
-    /** Gauge: the shards that the task computes, one for each thread that it may occupy. */
+    /** Gauge: the shards that the task computes. */
     SHARDS,
+    /** Gauge: one for each shard, up to the threads of the worker. */
+    THREADS,
     /** Gauge: accepted rows in memory that wait for a step. */
     BUFFERED_BYTES,
     /** Gauge: accepted rows that wait for a step in pages of the state store. */

@@ -28,16 +28,25 @@ public record TaskStatus(
         Map<TaskMetric, Long> metrics,
         @Nullable CheckpointStatus lastCheckpoint,
         QueryDiagnostics diagnostics,
-        @Nullable StandbyStatus standby) {
+        @Nullable StandbyStatus standby,
+        WriterStatus writer) {
     public TaskId toTaskId() {
         return new TaskId(dataflowId, generation, taskIndex);
     }
 
-    public int getShardCount() {
-        return metrics.getOrDefault(TaskMetric.SHARDS, 1L).intValue();
+    public int getThreadCount() {
+        return metrics.getOrDefault(TaskMetric.THREADS, 1L).intValue();
     }
 
     public TaskStatus withoutLoads() {
+        return withParts(diagnostics.withoutLoads(), writer);
+    }
+
+    public TaskStatus withWriter(WriterStatus newWriter) {
+        return withParts(diagnostics, newWriter);
+    }
+
+    private TaskStatus withParts(QueryDiagnostics newDiagnostics, WriterStatus newWriter) {
         return new TaskStatus(
                 dataflowId,
                 generation,
@@ -48,8 +57,9 @@ public record TaskStatus(
                 recentErrors,
                 metrics,
                 lastCheckpoint,
-                diagnostics.withoutLoads(),
-                standby);
+                newDiagnostics,
+                standby,
+                newWriter);
     }
 
     public long countUnreadRecords() {

@@ -27,8 +27,11 @@ public final class CommitSchedule {
         this.stepIntervalMillis = stepIntervalMillis;
     }
 
-    void recordCommit(long startMillis, long durationMillis) {
+    void startInterval(long startMillis) {
         lastStartMillis = startMillis;
+    }
+
+    void recordDuration(long durationMillis) {
         peakDurationMillis = Math.max((double) Math.min(durationMillis, targetMillis), PEAK_DECAY * peakDurationMillis);
     }
 
@@ -42,6 +45,11 @@ public final class CommitSchedule {
         // The results of windows take longest to compute, and a schedule that follows them needs no more commits.
         boolean followsWindows = getIntervalMillis() < 1000 && passesWholeSecond(start, end);
         return followsWindows ? lastStartMillis : lastStartMillis + getIntervalMillis();
+    }
+
+    /** Returns the time from which results that were added at {@code addedMillis} no longer wait for the later stages of their step. */
+    long getResultDueMillis(long addedMillis) {
+        return Math.max(lastStartMillis + getIntervalMillis(), addedMillis + stepIntervalMillis / 2);
     }
 
     /** Returns the time from which side outputs no longer wait for a step to share their commit. */

@@ -119,6 +119,15 @@ public final class StandbySink implements TaskSink {
         return new CompletableFuture<>();
     }
 
+    /** Only whole steps are compared with what the active generation has committed. */
+    @Override
+    public boolean tryAddResults(Position end, List<PagedChunk> chunks) {
+        return inherited != null
+                && computed.isAbove(Position.max(
+                        inherited.findReplayEnd(), inherited.checkpoint().position()))
+                && target.tryAddResults(end, chunks);
+    }
+
     @Override
     public void addSideOutput(SourcePoint source, RecordChunk record) {
         if (inherited != null) {

@@ -5,79 +5,76 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.WriteFailure;
+import io.bullpen.catalog.WriterEpochs;
+import io.bullpen.catalog.WriterPosition;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.memory.Page;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.dataflow.protocol.WriterStatus;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.WorkQueue;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.environment.log.LogPartition;
-import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.plan.physical.StandingQuery;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Commits whole steps and side outputs, each time together with the position that they reach. What arrives until the
- * next commit is due forms one transaction.
+ * Commits results and side outputs, each time together with the position that they reach. What arrives until the next commit is
+ * due forms one transaction. It begins only after the previous commit is acknowledged, so the records keep their order, and only
+ * the last transaction can have an unknown outcome.
  *
- * <p>The writers take turns, because a transactional ID can begin no transaction until the markers and the end of its last one
- * are replicated. A transaction begins only after the previous commit is acknowledged, so the records keep their order, and
- * only the last transaction can have an unknown outcome.
+ * <p>If a result topic refuses a transaction, the sink waits for the leader to start another of the {@link WriterEpochs}. Its new
+ * writers repeat that transaction without the topic. Any other failure stops the task.
  */
 public final class TransactionalSink implements TaskSink {
     private static final Logger LOGGER = LoggerFactory.getLogger(TransactionalSink.class);
+
     private final TaskId id;
     private final Namespace namespace;
     private final Scope scope;
     private final WorkQueue workQueue;
     private final long maxPendingBytes;
-    private final Map<TaskMetric, Long> metrics = new EnumMap<>(TaskMetric.class);
-    private final List<LogWriter> writers;
     private final CommitSchedule schedule;
-    private final Runnable commitListener;
-    private final Map<Integer, String> topicsByQuery = new HashMap<>();
+    private final Owner owner;
     private final Map<Integer, Long> sideOutputOffsets = new TreeMap<>();
     private final Map<Integer, ReadPosition> readPositions = new TreeMap<>();
+    private final PositionTracker positions;
     private final OutputCounter counter;
-    private RowCounts committedRowCounts = RowCounts.ZERO;
-    private Transaction next = new Transaction();
-    private Position position;
-    private Position committedPosition;
-    private long uncommittedBytes;
-    private int writerIndex;
-    private boolean committing;
-    private long commitStartMillis;
 
+    /** Is null from the end of one epoch until the writers of the next are open. */
+    private @Nullable OutputWriters writers;
+
+    private WriterEpochs recordedEpochs = WriterEpochs.INITIAL;
+    private int epoch;
+    private List<WriteFailure> refusals = List.of();
+    /** Completes when no topic is omitted any more. */
+    private CompletableFuture<Void> isolated = CompletableFuture.allOf();
+
+    private Transaction next = new Transaction();
+    private @Nullable CommitAttempt attempt;
     /** The time of the flush that was scheduled last. */
     private long scheduledFlushMillis = Long.MIN_VALUE;
 
-    private record PendingChunk(LogPartition partition, Page records) {}
+    /** The task of a sink. */
+    public interface Owner {
+        /** Opens the writers of {@code epoch}, and then confirms that the task's generation is still the latest. */
+        CompletableFuture<OutputWriters> openWriters(int epoch);
 
-    private static final class Transaction {
-        final Deque<PendingChunk> chunks = new ArrayDeque<>();
+        void onCommit();
 
-        final CompletableFuture<Void> committed = new CompletableFuture<>();
-        long byteCount;
-        long resultRowCount;
-        long errorRowCount;
-        int stepCount;
-        boolean storesReadPositions;
-        boolean expedited;
+        /** Follows a change of the epoch or of the refusals, for which the leader waits. */
+        void onWriterChange();
     }
 
     /** Starts at position {@code start}, and is full when more than {@code maxPendingBytes} wait for a commit to begin. */
@@ -86,51 +83,55 @@ public final class TransactionalSink implements TaskSink {
             Namespace namespace,
             Scope scope,
             WorkQueue workQueue,
-            List<LogWriter> writers,
+            OutputWriters writers,
             Position start,
             long maxPendingBytes,
             CommitSchedule schedule,
-            Runnable commitListener) {
+            Owner owner) {
         this.id = id;
         this.namespace = namespace;
         this.scope = scope;
         this.workQueue = workQueue;
         this.maxPendingBytes = maxPendingBytes;
-        this.writers = List.copyOf(writers);
+        this.writers = writers;
         this.schedule = schedule;
-        this.commitListener = commitListener;
+        this.owner = owner;
+        positions = new PositionTracker(start);
         counter = new OutputCounter(scope);
-        position = start;
-        committedPosition = position;
     }
 
-    public void onCatalog(Catalog catalog) {
-        topicsByQuery.clear();
-        catalog.queries().forEach((id, entry) -> topicsByQuery.put(id, entry.topic()));
-        counter.retainQueries(topicsByQuery.keySet());
+    /** {@code epochs} are those of the task's generation in {@code catalog}. */
+    public void onCatalog(Catalog catalog, WriterEpochs epochs) {
+        positions.onCatalog(catalog);
+        counter.retainQueries(positions.getQueryIds());
+        recordedEpochs = epochs;
+        positions.retainOmittedTopics(epochs.listOmittedTopics(), catalog, id.dataflowId());
+        if (!positions.hasOmittedTopics() && isolated.complete(null)) {
+            owner.onCommit();
+        }
+        tryStartEpoch();
+    }
+
+    /** The future also waits until the queries of omitted topics have failed, because no checkpoint may pass their rows. */
+    @Override
+    public CompletableFuture<Void> addStep(Position end, List<PagedChunk> chunks) {
+        positions.addStep(end, chunks);
+        chunks.forEach(this::addChunk);
+        next.stepCount++;
+        return next.committed.thenCompose(_ -> isolated);
     }
 
     @Override
-    public CompletableFuture<Void> addStep(Position end, List<PagedChunk> chunks) {
-        for (PagedChunk chunk : chunks) {
-            counter.countChunk(chunk);
-            if (chunk.output() == StandingQuery.ERROR_OUTPUT) {
-                addChunk(new PendingChunk(namespace.getErrorPartition(), chunk.records()));
-                next.errorRowCount += chunk.rowCount();
-            } else {
-                String topic = Objects.requireNonNull(topicsByQuery.get(chunk.queryId()));
-                addChunk(new PendingChunk(new LogPartition(topic, chunk.output()), chunk.records()));
-                next.resultRowCount += chunk.rowCount();
-            }
-        }
-        next.stepCount++;
-        position = end;
-        return next.committed;
+    public boolean tryAddResults(Position end, List<PagedChunk> chunks) {
+        positions.addResults(end, chunks);
+        chunks.forEach(this::addChunk);
+        next.firstResultMillis = Math.min(next.firstResultMillis, scope.getElapsedMillis());
+        return true;
     }
 
     @Override
     public void addSideOutput(SourcePoint source, RecordChunk record) {
-        addChunk(new PendingChunk(record.partition(), Page.of(record.records())));
+        next.addEntry(new Transaction.Entry(record.partition(), Page.of(record.records()), null));
         sideOutputOffsets.put(source.partition(), source.offset() + 1);
     }
 
@@ -152,50 +153,17 @@ public final class TransactionalSink implements TaskSink {
 
     @Override
     public void flush() {
-        if (committing || (next.chunks.isEmpty() && next.stepCount == 0 && !next.storesReadPositions)) {
+        if (writers == null || attempt != null || next.isEmpty()) {
             return;
         }
         long dueMillis = getDueMillis();
         long nowMillis = scope.getElapsedMillis();
-        if (dueMillis > nowMillis) {
-            if (dueMillis != scheduledFlushMillis) {
-                scheduledFlushMillis = dueMillis;
-                scope.schedule(dueMillis - nowMillis, this::flush);
-            }
-            return;
+        if (dueMillis <= nowMillis) {
+            startCommit(writers);
+        } else if (dueMillis != scheduledFlushMillis) {
+            scheduledFlushMillis = dueMillis;
+            scope.schedule(dueMillis - nowMillis, this::flush);
         }
-        Transaction transaction = next;
-        Position end = position;
-        next = new Transaction();
-        if (transaction.chunks.isEmpty() && !transaction.storesReadPositions) {
-            // A replay of steps without rows yields no rows either, so their position need not be stored.
-            finishCommit(transaction, end);
-            return;
-        }
-        RowCounts rowCounts = counter.copyCounts();
-        PositionLog.Progress progress = new PositionLog.WriterProgress(
-                id.generation(), id.index(), end, sideOutputOffsets, readPositions, rowCounts, writerIndex);
-        RecordChunk progressChunk = PositionLog.encodeProgress(namespace, id.dataflowId(), progress);
-        committing = true;
-        commitStartMillis = scope.getElapsedMillis();
-        scope.whenDone(writeChunks(transaction.chunks, progressChunk), _ -> {
-            committing = false;
-            writerIndex = (writerIndex + 1) % writers.size();
-            committedRowCounts = rowCounts;
-            addToMetric(TaskMetric.COMMITS, 1);
-            long durationMillis = scope.getElapsedMillis() - commitStartMillis;
-            metrics.put(TaskMetric.LAST_COMMIT_MILLIS, durationMillis);
-            schedule.recordCommit(commitStartMillis, durationMillis);
-            metrics.put(TaskMetric.COMMIT_INTERVAL_MILLIS, schedule.getIntervalMillis());
-            LOGGER.debug(
-                    "task={} commit_steps={} bytes={} duration={} end={}",
-                    id.index(),
-                    transaction.stepCount,
-                    transaction.byteCount,
-                    durationMillis,
-                    scope.getEpochMillis());
-            finishCommit(transaction, end);
-        });
     }
 
     /**
@@ -208,19 +176,19 @@ public final class TransactionalSink implements TaskSink {
     }
 
     public long getUncommittedBytes() {
-        return uncommittedBytes;
+        return next.byteCount + (attempt == null ? 0 : attempt.getTransaction().byteCount);
     }
 
     public Map<TaskMetric, Long> getMetrics() {
-        return Collections.unmodifiableMap(metrics);
+        return counter.getMetrics();
     }
 
     public Position getCommittedPosition() {
-        return committedPosition;
+        return positions.getCommittedPosition();
     }
 
     public RowCounts getCommittedRowCounts() {
-        return committedRowCounts;
+        return counter.getCommittedCounts();
     }
 
     public Map<Integer, String> listRecentErrors() {
@@ -228,59 +196,165 @@ public final class TransactionalSink implements TaskSink {
     }
 
     public long getCommitWaitMillis() {
-        return committing ? scope.getElapsedMillis() - commitStartMillis : 0;
+        return attempt == null ? 0 : scope.getElapsedMillis() - attempt.getStartMillis();
+    }
+
+    public WriterStatus getWriterStatus() {
+        return new WriterStatus(epoch, refusals, positions.getWrittenPosition().timeNanos());
+    }
+
+    private void addChunk(PagedChunk chunk) {
+        if (positions.isOmitted(chunk.queryId())) {
+            chunk.records().release();
+            return;
+        }
+        LogPartition partition = chunk.output() == StandingQuery.ERROR_OUTPUT
+                ? namespace.getErrorPartition()
+                : new LogPartition(positions.getTopic(chunk.queryId()), chunk.output());
+        next.addEntry(new Transaction.Entry(partition, chunk.records(), chunk));
     }
 
     private long getDueMillis() {
         // A large transaction has amortized its fixed cost, and must not fill the sink.
         if (next.expedited
                 || next.storesReadPositions
-                || next.chunks.isEmpty()
+                || next.entries.isEmpty()
                 || next.byteCount > maxPendingBytes / 4) {
             return Long.MIN_VALUE;
         }
-        return next.stepCount > 0
-                ? schedule.getStepDueMillis(committedPosition, position)
+        if (next.stepCount > 0) {
+            return schedule.getStepDueMillis(positions.getWrittenPosition(), positions.getPosition());
+        }
+        return next.firstResultMillis < Long.MAX_VALUE
+                ? schedule.getResultDueMillis(next.firstResultMillis)
                 : schedule.getSideOutputDueMillis();
     }
 
-    private void addToMetric(TaskMetric metric, long amount) {
-        metrics.merge(metric, amount, Long::sum);
-    }
-
-    /** Writes a large transaction in parts. The writer keeps a compressed copy of one part, whose pages are released. */
-    private CompletableFuture<?> writeChunks(Deque<PendingChunk> chunks, RecordChunk progress) {
-        List<RecordChunk> part = new ArrayList<>();
-        List<Page> pages = new ArrayList<>();
-        for (long byteCount = 0; byteCount < maxPendingBytes && !chunks.isEmpty(); ) {
-            PendingChunk chunk = chunks.removeFirst();
-            part.add(new RecordChunk(chunk.partition(), chunk.records().readBytes()));
-            pages.add(chunk.records());
-            byteCount += chunk.records().getLength();
+    private void startCommit(OutputWriters open) {
+        Transaction transaction = next;
+        WriterPosition end = positions.copyPosition();
+        next = new Transaction();
+        if (transaction.entries.isEmpty() && !transaction.storesReadPositions) {
+            // A replay of steps without rows yields no rows either, so their position need not be stored.
+            finishTransaction(transaction, end);
+            return;
         }
-        boolean commits = chunks.isEmpty();
-        if (commits) {
-            part.add(progress);
+        RowCounts rowCounts = counter.countRows(transaction.listChunks());
+        var progress = new PositionLog.WriterProgress(
+                id.generation(),
+                id.index(),
+                end.position(),
+                sideOutputOffsets,
+                readPositions,
+                rowCounts,
+                open.getCurrentIndex(),
+                end.resultPositions(),
+                end.omittedPositions());
+        var started = new CommitAttempt(transaction, open.getCurrent(), scope, workQueue, maxPendingBytes);
+        attempt = started;
+        scope.whenDone(
+                started.writeEntries(PositionLog.encodeProgress(namespace, id.dataflowId(), progress)),
+                _ -> {
+                    if (!started.isAbandoned()) {
+                        open.advanceTurn();
+                        onCommitted(started, end, rowCounts);
+                    }
+                },
+                failure -> onFailure(started, failure));
+    }
+
+    private void onCommitted(CommitAttempt committed, WriterPosition end, RowCounts rowCounts) {
+        attempt = null;
+        Transaction transaction = committed.getTransaction();
+        long durationMillis = scope.getElapsedMillis() - committed.getStartMillis();
+        schedule.recordDuration(durationMillis);
+        // The rest of a step does not wait for another interval after its first results.
+        if (transaction.stepCount > 0 || transaction.firstResultMillis == Long.MAX_VALUE) {
+            schedule.startInterval(committed.getStartMillis());
         }
-        LogWriter.Write write = writers.get(writerIndex).startWrite(part, commits, workQueue);
-        scope.whenDone(write.copied(), _ -> pages.forEach(Page::release));
-        return commits ? write.written() : write.written().thenComposeAsync(_ -> writeChunks(chunks, progress), scope);
+        counter.recordCommit(transaction, rowCounts, durationMillis, schedule.getIntervalMillis());
+        LOGGER.debug(
+                "task={} commit_steps={} bytes={} duration={} end={}",
+                id.index(),
+                transaction.stepCount,
+                transaction.byteCount,
+                durationMillis,
+                scope.getEpochMillis());
+        transaction.releasePages();
+        finishTransaction(transaction, end);
     }
 
-    private void addChunk(PendingChunk chunk) {
-        next.chunks.add(chunk);
-        next.byteCount += chunk.records().getLength();
-        uncommittedBytes += chunk.records().getLength();
-    }
-
-    private void finishCommit(Transaction transaction, Position end) {
-        committedPosition = end;
-        uncommittedBytes -= transaction.byteCount;
-        addToMetric(TaskMetric.OUTPUT_BYTES, transaction.byteCount);
-        addToMetric(TaskMetric.ERROR_ROWS, transaction.errorRowCount);
-        addToMetric(TaskMetric.OUTPUT_ROWS, transaction.resultRowCount);
+    private void finishTransaction(Transaction transaction, WriterPosition end) {
+        positions.setCommitted(end);
         transaction.committed.complete(null);
+        tryStartEpoch();
         flush();
-        commitListener.run();
+        owner.onCommit();
+    }
+
+    private void onFailure(CommitAttempt failed, Throwable failure) {
+        if (failed.isAbandoned()) {
+            return;
+        }
+        Map<String, String> messagesByTopic =
+                failure instanceof LogException refusal ? refusal.collectMessagesByTopic() : Map.of();
+        if (messagesByTopic.isEmpty()
+                || !messagesByTopic.keySet().stream().allMatch(positions::isResultTopic)
+                || !failed.tryAbandon()) {
+            scope.fail(failure);
+            return;
+        }
+        LOGGER.warn("Paused the output of {}: {}", id, failure.getMessage());
+        refusals = messagesByTopic.entrySet().stream()
+                .map(refused -> new WriteFailure(refused.getKey(), refused.getValue()))
+                .toList();
+        withdrawAttempt(failed);
+    }
+
+    /** Ends the epoch, and puts the transaction of {@code abandoned} back before the next one. */
+    private void withdrawAttempt(CommitAttempt abandoned) {
+        closeWriters();
+        scope.whenDone(abandoned.getCopied(), _ -> {
+            attempt = null;
+            abandoned.getTransaction().addTransaction(next);
+            next = abandoned.getTransaction();
+            tryStartEpoch();
+            owner.onWriterChange();
+        });
+    }
+
+    /** Enters the recorded epoch, once the outcome of the last transaction is known. */
+    private void tryStartEpoch() {
+        if (recordedEpochs.current() == epoch) {
+            return;
+        }
+        if (attempt != null) {
+            if (!attempt.isAbandoned() && attempt.tryAbandon()) {
+                withdrawAttempt(attempt);
+            }
+            return;
+        }
+        closeWriters();
+        epoch = recordedEpochs.current();
+        refusals = List.of();
+        positions.omitTopics(recordedEpochs.listOmittedTopics());
+        next.discardQueries(positions::isOmitted);
+        isolated = isolated.isDone() ? new CompletableFuture<>() : isolated;
+        scope.whenDone(owner.openWriters(epoch), opened -> {
+            if (opened.getEpoch() == epoch) {
+                writers = opened;
+                flush();
+            } else {
+                opened.close();
+            }
+        });
+        owner.onWriterChange();
+    }
+
+    private void closeWriters() {
+        if (writers != null) {
+            writers.close();
+            writers = null;
+        }
     }
 }

@@ -14,7 +14,6 @@ import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.environment.Scope;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,7 +24,7 @@ import java.util.stream.Collectors;
 
 /**
  * Joins the shards of one task to the other tasks and to the sink. It sends the output of a stage when all local shards have run
- * it, gives each of them its input for the next stage, and passes the encoded rows of whole steps to the sink. It runs on the
+ * it, gives each of them its input for the next stage, and passes each query's results to the sink after its last stage. It runs on the
  * task's protocol thread.
  */
 public final class StageExchange {
@@ -37,7 +36,7 @@ public final class StageExchange {
     private final Runnable progressListener;
     private final Shuffle shuffle;
     private final SortedMap<Integer, LocalShard> shards = new TreeMap<>();
-    private final Map<Long, OpenStep> openSteps = new HashMap<>();
+    private final SortedMap<Long, OpenStep> openSteps = new TreeMap<>();
 
     private long finishedStep;
     private long finishedStepBytes;
@@ -54,11 +53,13 @@ public final class StageExchange {
         /** The output of the stage that the local shards are running, or that is being sent. */
         final List<OutgoingMessages> outgoing = new ArrayList<>();
 
-        final SortedMap<Integer, List<PagedChunk>> chunksBySender = new TreeMap<>();
+        final StepOutput output = new StepOutput();
         final CompletableFuture<Void> committed = new CompletableFuture<>();
         List<ShuffleMessage> firstRound = List.of();
         boolean inLastStage;
-        boolean complete;
+        /** The stages whose output has arrived from all shards, or {@code Integer.MAX_VALUE} after the last one. */
+        int completeStageCount;
+
         long sentBytes;
         long receivedBytes;
 
@@ -66,8 +67,8 @@ public final class StageExchange {
             this.announcement = announcement;
         }
 
-        void addChunk(int sender, PagedChunk chunk) {
-            chunksBySender.computeIfAbsent(sender, _ -> new ArrayList<>()).add(chunk);
+        void addChunk(int stage, int sender, PagedChunk chunk) {
+            output.addChunk(stage, sender, chunk);
             receivedBytes += chunk.records().getLength();
         }
     }
@@ -122,7 +123,7 @@ public final class StageExchange {
     void addOutput(long stepNumber, int stage, boolean lastStage, OutgoingMessages output) {
         scope.execute(() -> {
             OpenStep step = getStep(stepNumber);
-            output.getLocalChunks().forEach(chunk -> step.addChunk(output.getSender(), chunk));
+            output.getLocalChunks().forEach(chunk -> step.addChunk(stage, output.getSender(), chunk));
             step.sentBytes += output.getByteCount();
             step.inLastStage = lastStage;
             step.outgoing.add(output);
@@ -135,7 +136,7 @@ public final class StageExchange {
     /** A step whose output takes fewer rounds can be complete before its predecessor. */
     private void finishSteps() {
         for (OpenStep step = openSteps.get(finishedStep + 1);
-                step != null && step.complete;
+                step != null && step.completeStageCount == Integer.MAX_VALUE;
                 step = openSteps.get(finishedStep + 1)) {
             openSteps.remove(++finishedStep);
             finishedStepBytes = Math.max(step.sentBytes, step.receivedBytes) / localShardCount;
@@ -146,9 +147,8 @@ public final class StageExchange {
 
     private void commitOutput(OpenStep step) {
         TaskMessage.StepStart announcement = step.announcement;
-        List<PagedChunk> chunks =
-                step.chunksBySender.values().stream().flatMap(List::stream).toList();
-        var _ = sink.addStep(announcement.end(), chunks).thenAccept(step.committed::complete);
+        var _ = sink.addStep(announcement.end(), step.output.listRemainingChunks())
+                .thenAccept(step.committed::complete);
         history.finishStep(announcement.step(), step.committed);
         if (announcement.checkpoint()) {
             var _ = sink.requireReadPositions();
@@ -177,7 +177,9 @@ public final class StageExchange {
                         .pages()
                         .addSlice(chunk.records());
                 step.addChunk(
-                        message.sender(), new PagedChunk(chunk.queryId(), chunk.output(), chunk.rowCount(), records));
+                        round.stage(),
+                        message.sender(),
+                        new PagedChunk(chunk.queryId(), chunk.output(), chunk.rowCount(), records));
             }
         }
         if (round.round() == 0) {
@@ -188,13 +190,30 @@ public final class StageExchange {
         if (round.continued()) {
             sendRound(round.step(), round.stage(), round.round() + 1);
         } else if (step.inLastStage) {
-            step.complete = true;
+            step.completeStageCount = Integer.MAX_VALUE;
             finishSteps();
+            passResults();
         } else {
             step.outgoing.clear();
             deliverRows(round.step(), step.firstRound);
             step.firstRound = List.of();
+            step.completeStageCount++;
+            passResults();
         }
+    }
+
+    /** Passes on the results of unfinished steps that follow all earlier results of their queries. */
+    private void passResults() {
+        int stageCount = Integer.MAX_VALUE;
+        for (OpenStep step : openSteps.values()) {
+            stageCount = Math.min(stageCount, step.completeStageCount);
+            // After a plan change, a query may end in another stage, or have another version.
+            if (!step.output.tryPassResults(stageCount, step.announcement.end(), sink)
+                    || step.announcement.planChange()) {
+                break;
+            }
+        }
+        sink.flush();
     }
 
     private void deliverRows(long stepNumber, List<ShuffleMessage> messages) {

@@ -17,7 +17,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** Locates the stored state that the queries of a task have at {@code position}. */
-record StateSources(ShardAssignment task, Catalog catalog, Position position) {
+public record StateSources(ShardAssignment task, Catalog catalog, Position position) {
     /** Returns the files from which the state of {@code entry} is saved, or nothing if it passes through operators. */
     Optional<StateSource> findCopySource(QueryEntry entry) {
         if (!entry.transfer().copiedAtEnd() || !position.equals(Position.atTime(entry.endNanos()))) {
@@ -47,14 +47,24 @@ record StateSources(ShardAssignment task, Catalog catalog, Position position) {
     /** {@code nameInFiles} takes the ID of a node. */
     private Optional<StateSource> createSource(
             QueryEntry entry, int ownerId, Checkpoint checkpoint, UnaryOperator<String> nameInFiles) {
+        return StateReuse.listStateIds(entry.query()).isEmpty()
+                        || !checkpoint.position().equals(position)
+                ? Optional.empty()
+                : Optional.of(locateState(entry, ownerId, checkpoint, nameInFiles));
+    }
+
+    /** Returns the state of {@code entry} in a checkpoint of its dataflow. */
+    public static StateSource locateState(QueryEntry entry, Checkpoint checkpoint) {
+        return locateState(entry, entry.dataflowId(), checkpoint, UnaryOperator.identity());
+    }
+
+    private static StateSource locateState(
+            QueryEntry entry, int ownerId, Checkpoint checkpoint, UnaryOperator<String> nameInFiles) {
         List<String> nodeIds = StateReuse.listStateIds(entry.query());
-        if (nodeIds.isEmpty() || !checkpoint.position().equals(position)) {
-            return Optional.empty();
-        }
         Map<String, String> savedNamesByName = new HashMap<>();
         for (int index = 0; index < nodeIds.size(); index++) {
             savedNamesByName.put(nameInFiles.apply(nodeIds.get(index)), Integer.toString(index));
         }
-        return Optional.of(new StateSource(ownerId, checkpoint, savedNamesByName));
+        return new StateSource(ownerId, checkpoint, savedNamesByName);
     }
 }

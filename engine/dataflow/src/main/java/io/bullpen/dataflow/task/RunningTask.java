@@ -1,8 +1,11 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.WriterEpochs;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointTimer;
 import io.bullpen.dataflow.graph.OperatorProfile;
@@ -17,7 +20,9 @@ import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.dataflow.protocol.WriterStatus;
 import io.bullpen.dataflow.sink.CommitSchedule;
+import io.bullpen.dataflow.sink.OutputWriters;
 import io.bullpen.dataflow.sink.StandbySink;
 import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.dataflow.sink.TransactionalSink;
@@ -27,16 +32,17 @@ import io.bullpen.dataflow.step.StageExchange;
 import io.bullpen.dataflow.step.StepPublisher;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
-import io.bullpen.environment.log.LogWriter;
 import io.bullpen.exchange.TaskStrings;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the shards of a task that has opened its writers to its links and its sink, and reports their progress to the sequencer. */
@@ -61,12 +67,20 @@ final class RunningTask {
     private final StepPublisher publisher;
     private final ProgressReporter reporter;
 
+    private WriterEpochs epochs = WriterEpochs.INITIAL;
     private long creditedStep;
     private long announcedStep;
     private volatile boolean outputFull;
 
+    /** {@code writerOpener} takes an epoch. {@code writerListener} takes the changes for which the leader waits. */
     RunningTask(
-            TaskAssignment task, TaskHost host, Scope scope, List<LogWriter> outputWriters, List<ShardActor> actors) {
+            TaskAssignment task,
+            TaskHost host,
+            Scope scope,
+            OutputWriters outputWriters,
+            List<ShardActor> actors,
+            IntFunction<CompletableFuture<OutputWriters>> writerOpener,
+            Consumer<WriterStatus> writerListener) {
         this.task = task;
         this.scope = scope;
         TaskSettings settings = host.getSettings();
@@ -83,7 +97,22 @@ final class RunningTask {
                 start,
                 2 * maxStepBytes,
                 new CommitSchedule(settings.latencyTargetMillis(), stepIntervalMillis),
-                this::onProgress);
+                new TransactionalSink.Owner() {
+                    @Override
+                    public CompletableFuture<OutputWriters> openWriters(int epoch) {
+                        return writerOpener.apply(epoch);
+                    }
+
+                    @Override
+                    public void onCommit() {
+                        onProgress();
+                    }
+
+                    @Override
+                    public void onWriterChange() {
+                        writerListener.accept(sampleWriterStatus());
+                    }
+                });
         standbySink = task.getGeneration().active()
                 ? null
                 : new StandbySink(sink, scope, start, MAX_HELD_STEPS * maxStepBytes);
@@ -135,10 +164,15 @@ final class RunningTask {
     }
 
     void onCatalog(Catalog catalog) {
-        sink.onCatalog(catalog);
         TaskId id = task.id();
-        if (standbySink != null && standbySink.isHolding() && catalog.isActive(id.dataflowId(), id.generation())) {
-            takeOver(standbySink, Objects.requireNonNull(catalog.dataflows().get(id.dataflowId())));
+        DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(id.dataflowId()));
+        boolean active = catalog.isActive(id.dataflowId(), id.generation());
+        if (active) {
+            followIsolation(catalog, Objects.requireNonNull(dataflow.generation()));
+        }
+        sink.onCatalog(catalog, epochs);
+        if (active && standbySink != null && standbySink.isHolding()) {
+            takeOver(standbySink, dataflow);
         }
         executeInShards(shard -> shard.onCatalog(catalog));
         if (sequencer != null) {
@@ -217,6 +251,15 @@ final class RunningTask {
             status.gauges().forEach((metric, value) -> metrics.merge(metric, value, Long::sum));
             metrics.merge(TaskMetric.FETCH_WAIT_MILLIS, status.fetchWaitMillis(), Math::max);
         }
+        // Shards beyond the worker's threads add no room.
+        int threadCount =
+                Math.min(shards.size(), parts.host().getWorkQueue(task.id()).getParallelism());
+        metrics.put(
+                TaskMetric.STATE_MEMORY_BYTES,
+                threadCount * parts.host().getSettings().getMaxResidentBytes());
+        metrics.put(
+                TaskMetric.STATE_LIMIT_BYTES, threadCount * statuses.getFirst().stateLimitBytes());
+        metrics.put(TaskMetric.THREADS, (long) threadCount);
         metrics.putAll(sink.getMetrics());
         metrics.putAll(links.getMetrics());
         metrics.put(TaskMetric.STEPS, exchange.getFinishedStep());
@@ -239,7 +282,37 @@ final class RunningTask {
                 statuses.getFirst().lastCheckpoint(),
                 QueryDiagnostics.combineShards(
                         statuses.stream().map(ShardStatus::diagnostics).toList()),
-                standbySink == null ? null : standbySink.sampleStatus());
+                standbySink == null ? null : standbySink.sampleStatus(),
+                sampleWriterStatus());
+    }
+
+    /** The leader reads the last checkpoint when all tasks report the current epoch. */
+    private WriterStatus sampleWriterStatus() {
+        WriterStatus status = sink.getWriterStatus();
+        return !epochs.failures().isEmpty() && parts.timer().isCommitting()
+                ? new WriterStatus(epochs.first(), List.of(), status.writtenNanos())
+                : status;
+    }
+
+    /** The queries of omitted topics fail at the last checkpoint, which must stay the last until their state is copied from it. */
+    private void followIsolation(Catalog catalog, Generation generation) {
+        Set<String> failedTopics = epochs.listOmittedTopics();
+        epochs = generation.writers();
+        failedTopics.removeAll(epochs.listOmittedTopics());
+        parts.timer().setSuspended(!epochs.failures().isEmpty());
+        if (failedTopics.isEmpty()) {
+            return;
+        }
+        Checkpoint checkpoint = generation.recovery().checkpoint();
+        for (QueryEntry entry : catalog.listQueries(task.id().dataflowId())) {
+            if (failedTopics.contains(entry.topic())
+                    && entry.isSavedAt(checkpoint.position().timeNanos())) {
+                executeInShards(shard -> shard.saveFailedQuery(entry, checkpoint));
+            }
+        }
+        if (sequencer != null) {
+            sequencer.requestCheckpoint();
+        }
     }
 
     private void executeInShards(Consumer<Shard> action) {

@@ -1,7 +1,9 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointCollector;
 import io.bullpen.dataflow.checkpoint.CheckpointStore;
@@ -25,6 +27,7 @@ import io.bullpen.dataflow.step.GraphSwitcher;
 import io.bullpen.dataflow.step.OutputRouter;
 import io.bullpen.dataflow.step.RowBudget;
 import io.bullpen.dataflow.step.StateMonitor;
+import io.bullpen.dataflow.step.StateSources;
 import io.bullpen.dataflow.step.StepRunner;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.WorkQueue;
@@ -142,6 +145,15 @@ final class Shard {
         store.discardQueryStates(checkpoint);
     }
 
+    /** Saves the state of {@code entry}, which has failed at {@code checkpoint}, before this shard's next state file. */
+    void saveFailedQuery(QueryEntry entry, Checkpoint checkpoint) {
+        store.addQueryStateCopy(
+                entry.query().id(),
+                StateSources.locateState(entry, checkpoint),
+                assignment.shard() == ShardLinks.ROOT_SHARD ? checkpoint.replayPoints() : List.of(),
+                readers.collectReadPositions());
+    }
+
     /** Continues as the active copy. The task's sink must have taken over. */
     void takeOver(Generation.Recovery recovery) {
         store.takeOver(recovery.checkpoint());
@@ -167,10 +179,9 @@ final class Shard {
                         TaskMetric.BUFFERED_BYTES, readers.getBufferedBytes(),
                         TaskMetric.SPILLED_BYTES, readers.getSpilledBytes(),
                         TaskMetric.STATE_BYTES, stateMonitor.getStateBytes(),
-                        TaskMetric.STATE_MEMORY_BYTES, settings.getMaxResidentBytes(),
-                        TaskMetric.STATE_LIMIT_BYTES, stateMonitor.measureLimitBytes(),
                         TaskMetric.RESERVED_BYTES, pages.getReservation().getReservedBytes(),
                         TaskMetric.PAGED_BYTES, pages.getDiskBytes()),
+                stateMonitor.measureLimitBytes(),
                 readers.getFetchWaitMillis(),
                 checkpoints.getLastComplete(),
                 stateMonitor.getDiagnostics());

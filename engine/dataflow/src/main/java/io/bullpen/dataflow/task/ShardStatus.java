@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 record ShardStatus(
         List<TaskStatus.PartitionStatus> partitions,
         Map<TaskMetric, Long> gauges,
+        long stateLimitBytes,
         long fetchWaitMillis,
         TaskStatus.@Nullable CheckpointStatus lastCheckpoint,
         QueryDiagnostics diagnostics) {}

@@ -12,6 +12,8 @@ import io.bullpen.dataflow.protocol.TaskAssignment;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.dataflow.protocol.WriterStatus;
+import io.bullpen.dataflow.sink.OutputWriters;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.Scope;
@@ -58,34 +60,34 @@ public final class Task {
     public void start(Catalog catalog) {
         TaskId id = assignment.id();
         Namespace namespace = host.getNamespace();
-        CompletableFuture<List<LogWriter>> outputWriters =
-                Futures.collectAll(namespace.listOutputWriterIds(id.dataflowId(), id.generation(), id.index()).stream()
-                        .map(this::openWriter)
-                        .toList());
+        CompletableFuture<OutputWriters> outputWriters = openOutputWriters(0);
         List<ShardAssignment> shards = assignment.listShards();
         CompletableFuture<List<LogWriter>> stateWriters = Futures.collectAll(shards.stream()
                 .map(shard -> openWriter(namespace.getStateWriterId(id.dataflowId(), id.generation(), shard.shard())))
                 .toList());
-        scope.whenDone(
-                CompletableFuture.allOf(outputWriters, stateWriters).thenCompose(_ -> host.readLatestCatalog()),
-                latest -> {
-                    if (!latest.hasCopy(id.dataflowId(), id.generation())) {
-                        scope.close();
-                        return;
-                    }
-                    List<ShardActor> actors = IntStream.range(0, shards.size())
-                            .mapToObj(index -> new ShardActor(
-                                    shards.get(index),
+        scope.whenDone(confirmGeneration(CompletableFuture.allOf(outputWriters, stateWriters)), _ -> {
+            List<ShardActor> actors = IntStream.range(0, shards.size())
+                    .mapToObj(index -> new ShardActor(
+                            shards.get(index),
+                            host,
+                            scope,
+                            thread,
+                            stateWriters.join().get(index)))
+                    .toList();
+            scope.whenDone(
+                    Futures.collectAll(
+                            actors.stream().map(ShardActor::readState).toList()),
+                    _ -> run(
+                            new RunningTask(
+                                    assignment,
                                     host,
                                     scope,
-                                    thread,
-                                    stateWriters.join().get(index)))
-                            .toList();
-                    scope.whenDone(
-                            Futures.collectAll(
-                                    actors.stream().map(ShardActor::readState).toList()),
-                            _ -> run(new RunningTask(assignment, host, scope, outputWriters.join(), actors), catalog));
-                });
+                                    outputWriters.join(),
+                                    actors,
+                                    epoch -> confirmGeneration(openOutputWriters(epoch)),
+                                    this::reportWriterStatus),
+                            catalog));
+        });
     }
 
     public void stop() {
@@ -147,6 +149,41 @@ public final class Task {
     /** Returns a recent status, or null while the task is starting. */
     public @Nullable TaskStatus getStatus() {
         return status;
+    }
+
+    /** Returns the result of {@code opening}, or stops the task if its generation has been replaced by then. */
+    private <T> CompletableFuture<T> confirmGeneration(CompletableFuture<T> opening) {
+        return opening.thenCompose(_ -> host.readLatestCatalog())
+                .thenApplyAsync(
+                        latest -> {
+                            if (!latest.hasCopy(
+                                    assignment.id().dataflowId(),
+                                    assignment.id().generation())) {
+                                scope.close();
+                            }
+                            return opening.join();
+                        },
+                        scope);
+    }
+
+    private CompletableFuture<OutputWriters> openOutputWriters(int epoch) {
+        TaskId id = assignment.id();
+        return Futures.collectAll(
+                        host
+                                .getNamespace()
+                                .listOutputWriterIds(id.dataflowId(), id.generation(), id.index(), epoch)
+                                .stream()
+                                .map(this::openWriter)
+                                .toList())
+                .thenApply(writers -> new OutputWriters(epoch, writers));
+    }
+
+    private void reportWriterStatus(WriterStatus writer) {
+        TaskStatus last = status;
+        if (last != null) {
+            status = last.withWriter(writer);
+            host.reportStatus();
+        }
     }
 
     private CompletableFuture<LogWriter> openWriter(String transactionalId) {

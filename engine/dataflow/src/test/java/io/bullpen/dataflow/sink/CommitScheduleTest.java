@@ -10,7 +10,8 @@ class CommitScheduleTest {
     @Test
     void shortensTheIntervalByTheDurationOfSlowCommits() {
         long idleIntervalMillis = schedule.getIntervalMillis();
-        schedule.recordCommit(0, 150);
+        schedule.startInterval(0);
+        schedule.recordDuration(150);
 
         assertThat(schedule.getIntervalMillis()).isEqualTo(idleIntervalMillis - 150);
     }
@@ -18,11 +19,13 @@ class CommitScheduleTest {
     @Test
     void keepsAnIntervalDuringAnOutageAndForgetsTheOutage() {
         long idleIntervalMillis = schedule.getIntervalMillis();
-        schedule.recordCommit(0, 60_000);
+        schedule.startInterval(0);
+        schedule.recordDuration(60_000);
         assertThat(schedule.getIntervalMillis()).isEqualTo(200);
 
         for (int commit = 0; commit < 40; commit++) {
-            schedule.recordCommit(60_000 + 500 * commit, 10);
+            schedule.startInterval(60_000 + 500 * commit);
+            schedule.recordDuration(10);
         }
         assertThat(schedule.getIntervalMillis()).isEqualTo(idleIntervalMillis - 10);
     }

@@ -149,6 +149,11 @@ class StandbySinkTest implements TaskSink {
     }
 
     @Override
+    public boolean tryAddResults(Position end, List<PagedChunk> chunks) {
+        return true;
+    }
+
+    @Override
     public void addSideOutput(SourcePoint source, RecordChunk record) {
         written.add(record.records().decodeUtf8());
     }

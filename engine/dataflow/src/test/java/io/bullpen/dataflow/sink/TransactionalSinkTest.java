@@ -15,6 +15,7 @@ import io.bullpen.data.EncodedRecords;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.WorkPool;
 import io.bullpen.environment.log.LogException;
@@ -36,9 +37,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class TransactionalSinkTest {
+class TransactionalSinkTest implements TransactionalSink.Owner {
     private static final Namespace NAMESPACE = Namespace.DEFAULT;
-    private static final List<String> WRITER_IDS = NAMESPACE.listOutputWriterIds(1, 1, 0);
+    private static final List<String> WRITER_IDS = NAMESPACE.listOutputWriterIds(1, 1, 0, 0);
     private static final int MAX_PENDING_BYTES = 100;
 
     private final Simulator simulator = new Simulator(1);
@@ -222,14 +223,26 @@ class TransactionalSinkTest {
                 NAMESPACE,
                 new Scope(process.createThread(), failures::add),
                 new WorkPool(List.of(process.createThread())).createQueue(WorkPool.FOREGROUND_WEIGHT),
-                WRITER_IDS.stream()
-                        .map(id -> simulator.awaitResult(client.openWriter(id)))
-                        .toList(),
+                simulator.awaitResult(openWriters(0)),
                 Position.atTime(0),
                 maxPendingBytes,
                 new CommitSchedule(latencyTargetMillis, latencyTargetMillis / 10),
-                () -> {});
+                this);
     }
+
+    @Override
+    public CompletableFuture<OutputWriters> openWriters(int epoch) {
+        return Futures.collectAll(NAMESPACE.listOutputWriterIds(1, 1, 0, epoch).stream()
+                        .map(client::openWriter)
+                        .toList())
+                .thenApply(writers -> new OutputWriters(epoch, writers));
+    }
+
+    @Override
+    public void onCommit() {}
+
+    @Override
+    public void onWriterChange() {}
 
     private void addLateRecord(int sourceOffset) {
         ByteWriter records = new ByteWriter();

@@ -96,7 +96,7 @@ final class DemandEstimator {
         if (start == null || start.generation() != sample.generation()) {
             warmUpStartMillis = sample.timeMillis();
             // Overload itself can cause takeovers, which must not hide it.
-            wasOverloaded &= start != null && start.shardCount() == sample.shardCount();
+            wasOverloaded &= start != null && start.threadCount() == sample.threadCount();
             windowStart = sample;
         } else if (!counted) {
             wasOverloaded = false;
@@ -175,13 +175,13 @@ final class DemandEstimator {
         boolean backlogged = (double) end.unreadCount() > MAX_BACKLOG_SECONDS * throughput;
         boolean overloaded = backlogged
                 && (double) end.unreadCount() > MAX_DRAIN_SECONDS * drainRate
-                && busyCores > MIN_LIMITING_UTILIZATION * end.shardCount()
+                && busyCores > MIN_LIMITING_UTILIZATION * end.threadCount()
                 && end.maxUtilization() > MIN_SATURATED_UTILIZATION;
         if (!backlogged) {
             backlogTaskCount = 0;
             backlogThroughput = 0;
         } else if (overloaded && wasOverloaded && throughput > SIGNIFICANT_RATIO * backlogThroughput) {
-            backlogTaskCount = 2 * end.shardCount();
+            backlogTaskCount = 2 * end.threadCount();
             backlogThroughput = throughput;
         }
         wasOverloaded = overloaded;

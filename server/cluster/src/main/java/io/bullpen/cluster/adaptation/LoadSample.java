@@ -14,7 +14,7 @@ import java.util.List;
 record LoadSample(
         long timeMillis,
         int generation,
-        int shardCount,
+        int threadCount,
         long busyMillis,
         long committedNanos,
         long acceptedCount,
@@ -25,7 +25,7 @@ record LoadSample(
         return new LoadSample(
                 timeMillis,
                 tasks.getFirst().generation(),
-                tasks.stream().mapToInt(TaskStatus::getShardCount).sum(),
+                tasks.stream().mapToInt(TaskStatus::getThreadCount).sum(),
                 sumMetric(tasks, TaskMetric.BUSY_MILLIS),
                 committedNanos,
                 sumMetric(tasks, TaskMetric.ACCEPTED_RECORDS),
@@ -37,7 +37,7 @@ record LoadSample(
                         / tasks.stream()
                                 .mapToLong(task ->
                                         task.metrics().getOrDefault(TaskMetric.STATE_MEMORY_BYTES, Long.MAX_VALUE)
-                                                / task.getShardCount())
+                                                / task.getThreadCount())
                                 .min()
                                 .orElseThrow(),
                 maxUtilization);

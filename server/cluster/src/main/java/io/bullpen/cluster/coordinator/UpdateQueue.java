@@ -80,6 +80,7 @@ final class UpdateQueue {
             return;
         }
         Catalog catalog = writer.getCatalog();
+        failExpiredRequests(catalog);
         List<CatalogChange> due = generationChanges.apply(catalog);
         if (!due.isEmpty()) {
             appendChanges(due, _ -> {});
@@ -92,6 +93,20 @@ final class UpdateQueue {
             attempt.scope().close();
             releaseHold(attempt.request());
         }
+    }
+
+    /** A request whose dataflows are between generations has no attempt that could reach its deadline. */
+    private void failExpiredRequests(Catalog catalog) {
+        List<Request> expired = requests.stream()
+                .filter(request -> term.getElapsedMillis() >= request.deadlineMillis()
+                        && !HoldProtocol.canHold(catalog, request.hold()))
+                .toList();
+        requests.removeAll(expired);
+        expired.forEach(request -> request.result()
+                .completeExceptionally(new QueryException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "the table's tasks kept restarting for %d s, so nothing was changed; see SHOW QUERIES"
+                                .formatted(UPDATE_TIMEOUT_MILLIS / 1000))));
     }
 
     private Optional<Request> findNext(Catalog catalog) {

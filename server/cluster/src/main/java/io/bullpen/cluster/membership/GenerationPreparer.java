@@ -21,6 +21,12 @@ interface GenerationPreparer {
     CompletableFuture<Preparation> prepareGeneration(
             Catalog catalog, DataflowEntry dataflow, List<NodeMessage.GenerationFailure> failures);
 
+    /** Is {@link #prepareGeneration} for the retired writers of a generation that keeps running, and for the topics that it omits. */
+    CompletableFuture<Preparation> prepareIsolation(Catalog catalog, DataflowEntry dataflow);
+
+    /** Returns those topics of {@code dataflow}, of any kind, that lack running replicas. */
+    CompletableFuture<List<String>> listUnwritableTopics(Catalog catalog, DataflowEntry dataflow);
+
     /** Reads the last checkpoint of the active generation of {@code dataflow}, from which a standby starts. */
     CompletableFuture<Checkpoint> readCheckpoint(DataflowEntry dataflow);
 

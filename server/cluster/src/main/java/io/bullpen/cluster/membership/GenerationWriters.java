@@ -17,8 +17,21 @@ import java.util.stream.Stream;
 
 /** Operations on the transactional writers of a dataflow's last active generation. */
 public record GenerationWriters(LogService log, Namespace namespace) {
-    /** Afterwards the position topic describes exactly the output that {@code dataflow} has committed. */
-    CompletableFuture<FencingResult> fenceWriters(Catalog catalog, DataflowEntry dataflow) {
+    /** Afterwards the position topic describes exactly the output that {@code writerIds} have committed for {@code dataflow}. */
+    CompletableFuture<FencingResult> fenceWriters(Catalog catalog, DataflowEntry dataflow, List<String> writerIds) {
+        return log.fenceWriters(
+                writerIds,
+                listTopics(catalog, dataflow),
+                (key, value) -> PositionLog.parseWriterId(namespace, dataflow.id(), key, value));
+    }
+
+    /** Completes when {@link #fenceWriters} no longer needs any position record that was written before this call. */
+    public CompletableFuture<Void> awaitCommits(DataflowEntry dataflow) {
+        return log.awaitCommits(listWriterIds(dataflow));
+    }
+
+    /** Returns all topics of the dataflow's transactions, beginning with that of its positions. */
+    public List<String> listTopics(Catalog catalog, DataflowEntry dataflow) {
         LogPartition positions = namespace.getPositionPartition(
                 dataflow.id(), dataflow.proposeGeneration().recovery());
         Stream<String> systemTopics = Stream.concat(
@@ -29,31 +42,36 @@ public record GenerationWriters(LogService log, Namespace namespace) {
                 .map(LogPartition::topic);
         Stream<String> resultTopics =
                 catalog.listQueries(dataflow.id()).stream().map(QueryEntry::topic);
-        List<String> topics = Stream.of(
-                        systemTopics, resultTopics, Stream.of(namespace.getCheckpointTopic(dataflow.id())))
+        return Stream.of(systemTopics, resultTopics, Stream.of(namespace.getCheckpointTopic(dataflow.id())))
                 .flatMap(Function.identity())
                 .distinct()
                 .toList();
-        return log.fenceWriters(
-                listWriterIds(dataflow),
-                topics,
-                (key, value) -> PositionLog.parseWriterId(namespace, dataflow.id(), key, value));
     }
 
-    /** Completes when {@link #fenceWriters} no longer needs any position record that was written before this call. */
-    public CompletableFuture<Void> awaitCommits(DataflowEntry dataflow) {
-        return log.awaitCommits(listWriterIds(dataflow));
-    }
-
+    /** Returns the IDs of all writers that may not be fenced yet. */
     List<String> listWriterIds(DataflowEntry dataflow) {
         Generation next = dataflow.proposeGeneration();
-        int lastActive = next.recovery().generationNumber();
-        List<String> ids = new ArrayList<>();
-        for (int task = 0; task < next.tasks().size(); task++) {
-            ids.addAll(namespace.listOutputWriterIds(dataflow.id(), lastActive, task));
-        }
+        List<String> ids = listOutputWriterIds(dataflow, next.writers().current() + 1);
         for (int shard = 0; shard < next.countShards(); shard++) {
-            ids.add(namespace.getStateWriterId(dataflow.id(), lastActive, shard));
+            ids.add(namespace.getStateWriterId(dataflow.id(), next.recovery().generationNumber(), shard));
+        }
+        return ids;
+    }
+
+    /** Returns the IDs of the unfenced output writers that the running tasks no longer use. */
+    List<String> listRetiredWriterIds(DataflowEntry dataflow) {
+        return listOutputWriterIds(
+                dataflow, dataflow.proposeGeneration().writers().current());
+    }
+
+    private List<String> listOutputWriterIds(DataflowEntry dataflow, int endEpoch) {
+        Generation next = dataflow.proposeGeneration();
+        List<String> ids = new ArrayList<>();
+        for (int epoch = next.writers().first(); epoch < endEpoch; epoch++) {
+            for (int task = 0; task < next.tasks().size(); task++) {
+                ids.addAll(namespace.listOutputWriterIds(
+                        dataflow.id(), next.recovery().generationNumber(), task, epoch));
+            }
         }
         return ids;
     }

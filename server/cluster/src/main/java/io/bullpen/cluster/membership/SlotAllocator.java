@@ -12,10 +12,13 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +29,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class SlotAllocator {
     private static final int AUTO_REPLICA_COUNT = 2;
+    private static final int MAX_SHARDS_PER_THREAD = 2;
+    /** The shards per thread of the busiest worker, divided by their mean. */
+    private static final double MAX_IMBALANCE = 1.25;
 
     private final DataflowEntry dataflow;
     private final List<Generation.TaskSlot> workers;
     private final ThreadLoads threads;
     private final int usableThreadCount;
+    private final int threadCount;
     private final int shardCount;
     private final @Nullable Integer replicaCount;
 
@@ -48,9 +55,13 @@ final class SlotAllocator {
                 .max(Integer::compare)
                 .orElse(null);
         int demand = dataflow.error() == null ? catalog.getTaskDemand(dataflow) : 0;
-        shardCount = catalog.findParallelism(dataflow).isEmpty()
-                ? fitToWorkers(demand, computeThreadShare(catalog))
-                : Math.min(demand, usableThreadCount);
+        boolean automatic = catalog.findParallelism(dataflow).isEmpty();
+        threadCount =
+                automatic ? fitToWorkers(demand, computeThreadShare(catalog)) : Math.min(demand, usableThreadCount);
+        int previousCount = dataflow.proposeGeneration().countShards();
+        boolean lacksThreads =
+                threadCount == usableThreadCount && threadCount < demand && (automatic || previousCount <= demand);
+        shardCount = lacksThreads && canKeepShards(previousCount) ? previousCount : threadCount;
     }
 
     int getShardCount() {
@@ -65,12 +76,12 @@ final class SlotAllocator {
                         == threads.streamThreads()
                                 .mapToInt(olderCount)
                                 .sorted()
-                                .limit(shardCount)
+                                .limit(threadCount)
                                 .sum();
     }
 
     boolean isUsable(Generation.TaskSlot slot) {
-        return threads.streamThreads(slot).count() == slot.shardCount();
+        return threads.streamThreads(slot).findAny().isPresent();
     }
 
     /** Returns true if {@code standby} can carry the load of {@code active}, even if it has to move again later. */
@@ -82,15 +93,14 @@ final class SlotAllocator {
     /** Returns the slots for a restart. It prefers the previous workers, which have compiled the plan. */
     List<Generation.TaskSlot> chooseRestartSlots() {
         Set<String> workerIds = dataflow.proposeGeneration().listWorkerIds();
-        return ThreadLoads.groupThreads(
-                chooseThreads(_ -> true, thread -> workerIds.contains(thread.getWorkerId()) ? 0 : 1));
+        return createSlots(chooseThreads(_ -> true, thread -> workerIds.contains(thread.getWorkerId()) ? 0 : 1));
     }
 
     /** Returns the slots for a standby that is to replace {@code active}. It avoids delaying that generation's tasks. */
     List<Generation.TaskSlot> chooseSuccessorSlots(Generation active) {
         Set<String> workerIds = active.listWorkerIds();
         Set<WorkerThread> occupied = threads.streamThreads(active).collect(Collectors.toSet());
-        return ThreadLoads.groupThreads(chooseThreads(
+        return createSlots(chooseThreads(
                 _ -> true,
                 thread -> (workerIds.contains(thread.getWorkerId()) ? 1 : 0) + (occupied.contains(thread) ? 1 : 0)));
     }
@@ -129,8 +139,8 @@ final class SlotAllocator {
         return Optional.of(chooseThreads(
                         selectReplicaThreads(copies),
                         thread -> avoidedWorkerIds.contains(thread.getWorkerId()) ? 1 : 0))
-                .filter(chosen -> chosen.size() == shardCount)
-                .map(ThreadLoads::groupThreads);
+                .filter(chosen -> chosen.size() == threadCount)
+                .map(this::createSlots);
     }
 
     /** A replica shares no worker with {@code copies}. With {@code 'auto'}, it shares no thread with another primary dataflow. */
@@ -165,24 +175,61 @@ final class SlotAllocator {
      * half of it is enough if only that leaves room for a standby.
      */
     private int fitToWorkers(int demand, int threadShare) {
-        int threadCount = 0;
+        int fittedCount = 0;
         int replicableCount = 0;
         for (int workerThreadCount : workers.stream()
                 .map(Generation.TaskSlot::shardCount)
                 .sorted(Comparator.reverseOrder())
                 .toList()) {
             // The share is rounded to the nearest worker, because one that two groups share limits both.
-            if (threadCount >= demand || (threadCount > 0 && 2 * (threadShare - threadCount) < workerThreadCount)) {
+            if (fittedCount >= demand || (fittedCount > 0 && 2 * (threadShare - fittedCount) < workerThreadCount)) {
                 break;
             }
-            threadCount += workerThreadCount;
-            replicableCount = Math.max(replicableCount, Math.min(threadCount, threadShare - threadCount));
+            fittedCount += workerThreadCount;
+            replicableCount = Math.max(replicableCount, Math.min(fittedCount, threadShare - fittedCount));
         }
-        return getMaxCopyCount() > 1 && 2 * replicableCount >= demand ? replicableCount : threadCount;
+        return getMaxCopyCount() > 1 && 2 * replicableCount >= demand ? replicableCount : fittedCount;
+    }
+
+    /**
+     * A shard that keeps its key groups takes its state files as they are, and any other copies every key. So the workers that remain
+     * after a loss take more shards than they have threads, if those divide evenly enough.
+     */
+    private boolean canKeepShards(int count) {
+        if (count <= threadCount || count > MAX_SHARDS_PER_THREAD * threadCount) {
+            return false;
+        }
+        List<Generation.TaskSlot> slots = spreadShards(workers, count);
+        return IntStream.range(0, slots.size())
+                .allMatch(index -> slots.get(index).shardCount()
+                        <= MAX_IMBALANCE * count * workers.get(index).shardCount() / threadCount);
+    }
+
+    private List<Generation.TaskSlot> createSlots(List<WorkerThread> chosen) {
+        return spreadShards(ThreadLoads.groupThreads(chosen), shardCount);
+    }
+
+    /** Adds shards to {@code slots}, which have one for each thread, until there are {@code count}. */
+    private static List<Generation.TaskSlot> spreadShards(List<Generation.TaskSlot> slots, int count) {
+        int[] counts = slots.stream().mapToInt(Generation.TaskSlot::shardCount).toArray();
+        Queue<Integer> indexes = new PriorityQueue<>(Comparator.<Integer>comparingDouble(
+                        index -> (counts[index] + 1.0) / slots.get(index).shardCount())
+                .thenComparing(Comparator.naturalOrder()));
+        IntStream.range(0, counts.length).forEach(indexes::add);
+        for (int remaining = count - IntStream.of(counts).sum(); remaining > 0; remaining--) {
+            int index = indexes.remove();
+            counts[index]++;
+            indexes.add(index);
+        }
+        return IntStream.range(0, counts.length)
+                .mapToObj(index -> slots.get(index).withShardCount(counts[index]))
+                .toList();
     }
 
     private boolean hasUsableSlots(Generation copy) {
-        return copy.countShards() == shardCount && copy.tasks().stream().allMatch(this::isUsable);
+        return copy.countShards() == shardCount
+                && threads.streamThreads(copy).count() == threadCount
+                && copy.tasks().stream().allMatch(this::isUsable);
     }
 
     private List<WorkerThread> chooseThreads(Predicate<WorkerThread> filter, ToIntFunction<WorkerThread> penalty) {
@@ -191,7 +238,7 @@ final class SlotAllocator {
                 .sorted(Comparator.comparing(WorkerThread::load, ThreadLoads.Load.ORDER)
                         .thenComparingInt(penalty)
                         .thenComparingInt(thread -> -thread.worker().shardCount()))
-                .limit(shardCount)
+                .limit(threadCount)
                 .toList();
     }
 }

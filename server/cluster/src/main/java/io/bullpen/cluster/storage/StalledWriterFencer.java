@@ -1,10 +1,11 @@
 package io.bullpen.cluster.storage;
 
+import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.cluster.membership.GenerationWriters;
 import io.bullpen.environment.Scope;
-import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.WriterIdParser;
 import java.util.HashSet;
@@ -61,19 +62,19 @@ public final class StalledWriterFencer {
     /** Fencing erases the record of an abort, so a later call would commit what hangs in a topic outside {@code topics}. */
     private CompletableFuture<Void> fenceWriters(List<String> writerIds, List<String> topics) {
         // The position topic of a dataflow is deleted with it.
-        Stream<String> positionTopics = Stream.concat(
-                        control.getCatalog().dataflows().values().stream()
-                                .filter(dataflow ->
-                                        writerIds.getFirst().startsWith(namespace.getOutputWriterPrefix(dataflow.id())))
-                                .map(dataflow -> namespace.getPositionPartition(
-                                        dataflow.id(),
-                                        dataflow.proposeGeneration().recovery())),
-                        Stream.of(namespace.getSharedPositionPartition()))
-                .map(LogPartition::topic)
-                .distinct();
+        Catalog catalog = control.getCatalog();
+        Stream<String> dataflowTopics = Stream.concat(
+                catalog.dataflows().values().stream()
+                        .filter(dataflow ->
+                                writerIds.getFirst().startsWith(namespace.getOutputWriterPrefix(dataflow.id())))
+                        .flatMap(dataflow ->
+                                new GenerationWriters(log, namespace).listTopics(catalog, dataflow).stream()),
+                Stream.of(namespace.getSharedPositionPartition().topic()));
         return term.cancelOnClose(log.fenceWriters(
                         writerIds,
-                        Stream.concat(positionTopics, topics.stream()).toList(),
+                        Stream.concat(dataflowTopics, topics.stream())
+                                .distinct()
+                                .toList(),
                         WriterIdParser.NONE))
                 .thenAcceptAsync(
                         result -> {

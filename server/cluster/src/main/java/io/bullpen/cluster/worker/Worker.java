@@ -521,6 +521,11 @@ public final class Worker implements AutoCloseable {
         }
 
         @Override
+        public void reportStatus() {
+            scope.execute(Worker.this::sendHeartbeat);
+        }
+
+        @Override
         public void reportFailure(TaskId task, Throwable failure) {
             Task failed = tasks.get(task);
             var report = TaskFailures.describeFailure(task, failure, failed == null ? null : failed.getStatus());

@@ -142,6 +142,16 @@ class GenerationManagerTest extends MembershipFixture implements GenerationPrepa
     }
 
     @Override
+    public CompletableFuture<Preparation> prepareIsolation(Catalog current, DataflowEntry dataflow) {
+        throw new AssertionError("no task has reported a refusal");
+    }
+
+    @Override
+    public CompletableFuture<List<String>> listUnwritableTopics(Catalog current, DataflowEntry dataflow) {
+        throw new AssertionError("no task has reported a slow commit");
+    }
+
+    @Override
     public CompletableFuture<Checkpoint> readCheckpoint(DataflowEntry dataflow) {
         return CompletableFuture.completedFuture(
                 dataflow.generation().recovery().checkpoint());

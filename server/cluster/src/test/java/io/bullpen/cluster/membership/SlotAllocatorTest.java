@@ -104,6 +104,33 @@ class SlotAllocatorTest {
         assertThat(createAllocator(2).isWellPlaced(getGeneration(2))).isTrue();
     }
 
+    @Test
+    void keepsTheShardsAfterALossIfTheyDivideEvenly() {
+        workerIds = List.of("a", "b", "c", "d");
+        createTable(8, 1);
+        startDataflow(1, /* primary= */ true);
+
+        workerIds = List.of("a", "b", "c");
+        assertThat(createAllocator(1).chooseRestartSlots())
+                .extracting(Generation.TaskSlot::shardCount)
+                .containsExactly(3, 3, 2);
+        workerIds = List.of("a");
+        assertThat(createAllocator(1).getShardCount()).isEqualTo(2);
+        workerIds = List.of("a", "b", "c");
+        createTable(7, 1);
+        assertThat(createAllocator(1).getShardCount()).isEqualTo(6);
+    }
+
+    @Test
+    void dividesTheKeysAgainIfTheShardsOfALostWorkerWouldOverloadAnother() {
+        workerIds = IntStream.range(0, 10).mapToObj(Integer::toString).toList();
+        createTable(20, 1);
+        startDataflow(1, /* primary= */ true);
+
+        workerIds = workerIds.subList(0, 9);
+        assertThat(createAllocator(1).getShardCount()).isEqualTo(18);
+    }
+
     private void createTable(Integer parallelism, Integer replicaCount) {
         catalog = catalog.apply(List.of(MembershipFixture.createStream()
                 .withTiming(new StreamTiming(Map.of(), null, null, parallelism, replicaCount))));

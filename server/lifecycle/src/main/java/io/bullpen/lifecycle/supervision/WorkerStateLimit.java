@@ -24,7 +24,7 @@ final class WorkerStateLimit {
         for (TaskStatus task : worker.listActiveTasks()) {
             stateBytes += task.metrics().getOrDefault(TaskMetric.STATE_BYTES, 0L);
             threadLimitBytes = (double) task.metrics().getOrDefault(TaskMetric.STATE_LIMIT_BYTES, Long.MAX_VALUE)
-                    / task.getShardCount();
+                    / task.getThreadCount();
             task.diagnostics().largestStateShares().forEach((id, bytes) -> bytesByQuery.merge(id, bytes, Long::sum));
         }
         long limitBytes = (long) (threadLimitBytes * worker.threadCount());

@@ -36,6 +36,7 @@ public enum Feature {
     SEVERAL_QUERY_GROUPS,
     SIDE_OUTPUT_PASS,
     SPLIT_TRANSACTION,
+    TOPIC_ISOLATION,
     SLOW_WORKER;
 
     boolean occursIn(Catalog catalog, SimulatedCluster cluster) {
@@ -117,6 +118,10 @@ public enum Feature {
             case SEVERAL_QUERY_GROUPS ->
                 catalog.dataflows().values().stream().anyMatch(dataflow -> dataflow.groupNumber() > 0);
             case SIDE_OUTPUT_PASS -> catalog.dataflows().values().stream().anyMatch(DataflowEntry::isSideOutputPass);
+            case TOPIC_ISOLATION ->
+                catalog.dataflows().values().stream()
+                        .anyMatch(dataflow ->
+                                dataflow.proposeGeneration().writers().first() > 0);
             case SPLIT_TRANSACTION -> log.getSplitCount() > 0;
             case SLOW_WORKER ->
                 cluster.findLeader().stream()

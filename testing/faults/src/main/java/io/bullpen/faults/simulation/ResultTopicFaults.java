@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
-/** Deletes result topics, or revokes the permission to write them, and later resumes the queries that have failed. */
+/** Deletes result topics, revokes the permission to write them or stops their replicas, and later resumes the queries that have failed. */
 final class ResultTopicFaults {
     private static final int MAX_FAULT_MILLIS = 5000;
 
@@ -43,6 +43,9 @@ final class ResultTopicFaults {
         affectedTopics.add(entry.topic());
         if (random.nextInt(3) == 0 && deletedTopics.add(entry.topic())) {
             log.deleteTopic(entry.topic());
+        } else if (random.nextBoolean()) {
+            log.setAvailable(entry.topic(), false);
+            simulator.schedule(2L * durationMillis, () -> log.setAvailable(entry.topic(), true));
         } else {
             log.setWritable(entry.topic(), false);
             simulator.schedule(durationMillis, () -> log.setWritable(entry.topic(), true));

@@ -138,7 +138,9 @@ abstract class ClusterFixture {
 
     /** Requires that {@code query} runs, and has committed its results up to 2 s ago. */
     void assertOutputIsCurrent(String query) {
-        assertThat(getProgress(query).formatState()).isEqualTo("running");
+        assertThat(getProgress(query).formatState())
+                .as(() -> query + ": " + getProgress(query).explainState())
+                .isEqualTo("running");
         assertThat(Duration.ofMillis(simulator.getEpochMillis())
                         .minusNanos(getProgress(query).progress().getCommittedNanos()))
                 .isLessThan(Duration.ofSeconds(2));

@@ -17,7 +17,6 @@ import io.bullpen.data.EncodedRecords;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
-import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
@@ -89,7 +88,7 @@ class QueryFailureTest extends ClusterFixture {
     }
 
     @Test
-    void failsTheQueriesOfSeveralRefusingTopicsInOneRestart() {
+    void failsTheQueriesOfSeveralRefusingTopicsWithoutARestart() {
         execute("ALTER TABLE events SET ('parallelism' = '1')");
         List<String> names =
                 IntStream.range(0, 7).mapToObj(index -> "sums" + index).toList();
@@ -102,7 +101,7 @@ class QueryFailureTest extends ClusterFixture {
 
         names.forEach(name -> assertFailsAlone(name, name + " denies writes"));
         assertThat(getProgress("totals").progress().dataflow().generation().number())
-                .isEqualTo(generation + 1);
+                .isEqualTo(generation);
     }
 
     @Test
@@ -656,7 +655,7 @@ class QueryFailureTest extends ClusterFixture {
     }
 
     @Test
-    void failsTheQueriesOfAllDeletedTopicsInOneGeneration() {
+    void failsTheQueriesOfAllDeletedTopicsWithoutARestart() {
         List<String> names = List.of("a", "b", "c");
         names.forEach(this::createSums);
         runFeed(3000);
@@ -664,7 +663,7 @@ class QueryFailureTest extends ClusterFixture {
 
         names.forEach(name -> assertFailsAlone(name, "was deleted"));
         assertThat(getProgress("totals").progress().dataflow().generation().number())
-                .isEqualTo(2);
+                .isOne();
     }
 
     @Test
@@ -684,9 +683,8 @@ class QueryFailureTest extends ClusterFixture {
     /** No SQL makes an operator throw, so the catalog gets a query whose result encoder has no partition to write. */
     @Test
     void failsOnlyTheQueryWhoseOperatorThrows() {
-        cluster.getProcess("worker").kill();
-        cluster.startWorker("worker", 1);
-        runFeed(5000);
+        execute("ALTER TABLE events SET ('parallelism' = '1')");
+        runFeed(8000);
         execute("CREATE QUERY broken AS SELECT name FROM events");
         QueryEntry entry = getProgress("broken").entry();
         StandingQuery valid = entry.query();
@@ -706,7 +704,6 @@ class QueryFailureTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "K41", message = "generation of the healthy query")
     void keepsTheOtherQueriesRunningWhenOneFails() {
         execute("CREATE QUERY healthy AS SELECT name FROM events");
         execute("CREATE QUERY denied AS SELECT event_time FROM events");

@@ -30,7 +30,9 @@ class StrategySwitchTest {
         SimulatedCluster cluster = new SimulatedCluster(simulator, TaskSettings.forHeap(64 << 20, spillDirectory));
         cluster.getLog().ensureTopic("orders", 4);
         cluster.startCoordinator("coordinator");
-        List.of("survivor", "victim").forEach(name -> cluster.startWorker(name, 2));
+        // The survivor cannot keep five shards, so the recovery divides the keys again.
+        cluster.startWorker("survivor", 2);
+        cluster.startWorker("victim", 3);
         simulator.runFor(2000);
         simulator.awaitResult(cluster.executeStatement("""
                 CREATE TABLE orders (account BIGINT, ts TIMESTAMP(3) NOT NULL, WATERMARK FOR ts AS ts - INTERVAL '1' SECOND)

@@ -55,7 +55,7 @@ export function openWorkers(_, signal) {
   };
 }
 
-/** Shows the share of the last few seconds for which the mean shard of each task was busy. */
+/** Shows the share of the last few seconds for which the mean thread of each task was busy. */
 export function createBalanceChart() {
   const chart = createChartBlock();
   const formatTaskId = (task) => `${task.dataflow}/${task.generation}/${task.task}`;
@@ -65,7 +65,7 @@ export function createBalanceChart() {
     const id = formatTaskId(task);
     const oldest = readings.find((reading) => reading.busyMillis.has(id));
     const elapsedMillis = Math.max(1, readings.at(-1).timeMillis - oldest.timeMillis);
-    return Math.round((1000 * (task.busy_millis - oldest.busyMillis.get(id))) / (elapsedMillis * task.shards)) / 10;
+    return Math.round((1000 * (task.busy_millis - oldest.busyMillis.get(id))) / (elapsedMillis * task.threads)) / 10;
   }
 
   return {

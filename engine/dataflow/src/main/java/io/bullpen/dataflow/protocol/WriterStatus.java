@@ -1,0 +1,15 @@
+package io.bullpen.dataflow.protocol;
+
+import io.bullpen.catalog.WriteFailure;
+import java.util.List;
+
+/**
+ * The state of a task's output writers.
+ *
+ * @param epoch no writer of an earlier one of the {@link WriterEpochs} will commit, and no checkpoint is being committed while topics are omitted
+ * @param refusals the result topics that have refused a write in {@code epoch}. The task commits nothing until the next one.
+ * @param writtenNanos the event time below which everything but the omitted topics is committed
+ */
+public record WriterStatus(int epoch, List<WriteFailure> refusals, long writtenNanos) {
+    public static final WriterStatus INITIAL = new WriterStatus(0, List.of(), Long.MIN_VALUE);
+}
