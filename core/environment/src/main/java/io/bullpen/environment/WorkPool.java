@@ -71,6 +71,7 @@ public final class WorkPool {
 
     private synchronized void finishItem(Scheduler thread, WeightedQueue queue, long durationNanos) {
         queue.usedNanos += durationNanos / queue.weight;
+        queue.busyNanos += durationNanos;
         idleThreads.push(thread);
         startItems();
     }
@@ -83,6 +84,8 @@ public final class WorkPool {
         /** The duration of this queue's items divided by {@code weight}, on the scale of {@code virtualNanos}. */
         private long usedNanos;
 
+        private long busyNanos;
+
         WeightedQueue(int weight) {
             this.weight = weight;
         }
@@ -90,6 +93,13 @@ public final class WorkPool {
         @Override
         public int getParallelism() {
             return threadCount;
+        }
+
+        @Override
+        public long getBusyNanos() {
+            synchronized (WorkPool.this) {
+                return busyNanos;
+            }
         }
 
         @Override

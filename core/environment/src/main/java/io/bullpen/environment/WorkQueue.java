@@ -27,6 +27,11 @@ public interface WorkQueue {
     /** Returns the number of items that can run at the same time. */
     int getParallelism();
 
+    /** Returns the total duration of the items that have ended, or 0 if this queue does not time them. */
+    default long getBusyNanos() {
+        return 0;
+    }
+
     /** Runs {@code item}, which handles its own failures. */
     void executeItem(long rank, Runnable item);
 

@@ -59,7 +59,7 @@ public final class ChannelReader {
 
     ChannelReader() {}
 
-    /** Emits the oldest step that {@link RowChannel#queueFrames} has sorted. */
+    /** Emits the oldest step that {@link RowChannel#receiveFrames} has sorted. */
     public void emitQueuedRows() {
         emitRows(queuedSteps.remove());
     }
@@ -76,13 +76,10 @@ public final class ChannelReader {
         queuedSteps.add(rowsByOrder);
     }
 
-    /** {@code rowsByOrder} is empty for a step without rows. */
     void emitRows(List<SortedRows> rowsByOrder) {
-        if (!rowsByOrder.isEmpty()) {
-            columnsByIndex.values().forEach(column -> column.followStrings(rowsByOrder.getFirst()));
-            receivers.forEach(receiver -> receiver.emitTiles(rowsByOrder));
-            rows = null;
-        }
+        columnsByIndex.values().forEach(column -> column.followStrings(rowsByOrder.getFirst()));
+        receivers.forEach(receiver -> receiver.emitTiles(rowsByOrder));
+        rows = null;
     }
 
     /** Makes {@code rowCount} rows of {@code source} the current tile. */

@@ -7,7 +7,6 @@ import io.bullpen.runtime.StageChannel;
 import io.bullpen.runtime.StageLink;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,17 +19,10 @@ public final class RowChannel implements StageChannel {
     private final ChannelColumns columns = new ChannelColumns();
     private final ChannelSorter sorter = new ChannelSorter(columns, this::bindColumn);
     private final List<ChannelReader> readers = new ArrayList<>();
+    private final List<ChannelReader> queuedReaders = new ArrayList<>();
 
-    /**
-     * Creates a channel that keeps each row in its shard if {@code routing} is null.
-     *
-     * @param link takes this channel, and returns the outbox of its sender
-     */
-    public RowChannel(
-            @Nullable Routing routing,
-            ExchangeSender sender,
-            int shardIndex,
-            Function<RowChannel, StageLink.Outbox> link) {
+    /** Creates a channel that keeps each row in its shard if {@code routing} is null. */
+    public RowChannel(@Nullable Routing routing, ExchangeSender sender, int shardIndex, StageLink link) {
         this.sender = sender;
         int shardCount = sender.getShardCount();
         router = new RowRouter(
@@ -39,12 +31,19 @@ public final class RowChannel implements StageChannel {
                         : routing,
                 sender.getInput(),
                 shardCount);
-        sender.addChannel(router, columns, link.apply(this));
+        sender.addChannel(router, columns, link.addChannel(this));
     }
 
+    /** Returns a reader that emits its rows during {@link #receiveFrames}. */
     public ChannelReader addReader() {
         readers.add(new ChannelReader());
         return readers.getLast();
+    }
+
+    /** Returns a reader for another thread, which calls {@link ChannelReader#emitQueuedRows} once after each {@link #receiveFrames}. */
+    public ChannelReader addQueuedReader() {
+        queuedReaders.add(new ChannelReader());
+        return queuedReaders.getLast();
     }
 
     @Override
@@ -52,17 +51,11 @@ public final class RowChannel implements StageChannel {
         sender.flushRows();
     }
 
-    /** Sorts the rows, and emits them to all readers on the calling thread. */
     @Override
     public void receiveFrames(List<Frame> frames) {
-        List<SortedRows> rows = sorter.sortFrames(frames, /* reusesArrays= */ true);
+        List<SortedRows> rows = sorter.sortFrames(frames, /* reusesArrays= */ queuedReaders.isEmpty());
+        queuedReaders.forEach(reader -> reader.queueRows(rows));
         readers.forEach(reader -> reader.emitRows(rows));
-    }
-
-    /** Sorts the rows of a step, of which there may be none, for one later {@link ChannelReader#emitQueuedRows} of each reader. */
-    public void queueFrames(List<Frame> frames) {
-        List<SortedRows> rows = frames.isEmpty() ? List.of() : sorter.sortFrames(frames, /* reusesArrays= */ false);
-        readers.forEach(reader -> reader.queueRows(rows));
     }
 
     /** Returns the size of the sorter's buffers, which grow to hold the largest step, and of its caches. */

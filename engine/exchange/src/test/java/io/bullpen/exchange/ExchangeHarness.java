@@ -49,7 +49,7 @@ final class ExchangeHarness {
                     count,
                     stringsByPair.computeIfAbsent(index / 2, _ -> new TaskStrings()),
                     /* threadShareBytes= */ 0);
-            RowChannel channel = new RowChannel(plan.routing(), sender, index, link::addChannel);
+            RowChannel channel = new RowChannel(plan.routing(), sender, index, link);
             KeyClusters clusters = plan.order() == null || plan.order().clusters() == null
                     ? null
                     : new KeyClusters(plan.order().keys(), plan.order().clusters(), (_, _) -> {});

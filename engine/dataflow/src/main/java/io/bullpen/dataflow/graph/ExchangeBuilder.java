@@ -1,80 +1,89 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.edge.NodeOutput;
+import io.bullpen.dataflow.graph.fragment.FragmentPlan;
 import io.bullpen.exchange.ChannelReader;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.exchange.ExchangeSender;
 import io.bullpen.exchange.KeyClusters;
 import io.bullpen.exchange.RowChannel;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.plan.physical.Routing;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.StageLink;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the exchanges of one graph, with the senders, channels and readers that they share. */
 final class ExchangeBuilder {
     private final GraphContext context;
+    private final IntSupplier channelIndexes;
     private final long memoryBytes;
     private final Map<NodeOutput, ExchangeSender> sendersByInput = new HashMap<>();
     private final Map<Object, Channel> channelsByKey = new HashMap<>();
 
+    /** The fragments that send, sort and consume the rows of an exchange. */
+    record Ends(Fragment sender, Fragment sorter, Fragment receiver) {}
+
     /** A channel, with the queries that its failures stop. */
-    private record Channel(RowChannel rows, ChannelReader reader, List<Integer> queryIds) {}
+    private record Channel(int index, RowChannel rows, Map<Fragment, ChannelReader> readers, List<Integer> queryIds) {}
 
     /** {@code memoryBytes} is the worker's account, which limits the rows of one step. */
-    ExchangeBuilder(GraphContext context, long memoryBytes) {
+    ExchangeBuilder(GraphContext context, IntSupplier channelIndexes, long memoryBytes) {
         this.context = context;
+        this.channelIndexes = channelIndexes;
         this.memoryBytes = memoryBytes;
     }
 
-    /** Returns equal values for the exchanges of {@code input} that share a channel. With one shard, all routings select the same rows. */
-    static Object createChannelKey(PhysicalOperator.Exchange exchange, Object input, int shardCount) {
-        return (shardCount == 1 && exchange.slicing() == null
-                        ? new PhysicalOperator.Exchange(new Routing.ToSingle(0), exchange.order())
-                        : exchange)
-                .createChannelKey(input);
-    }
-
-    /** Returns the exchange from {@code input}, which {@code sender} produces, to {@code downstream} in {@code receiver}. */
     ExchangeOperator createExchange(
             PhysicalOperator.Exchange plan,
             List<Integer> queryIds,
             NodeOutput input,
-            Fragment sender,
-            Fragment receiver,
+            Ends ends,
             Supplier<@Nullable KeyClusters> clusters,
             BatchConsumer downstream) {
         Channel channel = channelsByKey.computeIfAbsent(
-                createChannelKey(plan, input, context.location().taskCount()),
-                _ -> createChannel(plan, input, sender, receiver));
+                FragmentPlan.createChannelKey(plan, input, context.location().taskCount()),
+                _ -> createChannel(plan, input, ends));
         channel.queryIds.addAll(queryIds);
-        return new ExchangeOperator(plan, channel.rows, channel.reader, clusters, downstream);
+        ChannelReader reader = channel.readers.computeIfAbsent(ends.receiver, _ -> addReader(channel, input, ends));
+        return new ExchangeOperator(plan, channel.rows, reader, clusters, downstream);
     }
 
-    private Channel createChannel(
-            PhysicalOperator.Exchange plan, NodeOutput input, Fragment sender, Fragment receiver) {
-        ExchangeSender rowSender = sendersByInput.computeIfAbsent(
+    private Channel createChannel(PhysicalOperator.Exchange plan, NodeOutput input, Ends ends) {
+        ExchangeSender sender = sendersByInput.computeIfAbsent(
                 input,
                 _ -> new ExchangeSender(
-                        input.getScope(),
-                        context.location().taskCount(),
-                        context.strings(),
-                        context.getThreadShareBytes()));
+                        input.getScope(), context.location().taskCount(), context.strings(), context.getThreadShareBytes()));
+        int index = channelIndexes.getAsInt();
         List<Integer> queryIds = new ArrayList<>();
-        int stageIndex = input.getStageIndex();
+        Stage sendingStage = ends.sender.getStages().getStage(input.getStageIndex());
         StageLink link = new BoundedLink(
-                sender.getStages().createLink(stageIndex, receiver.getStages()),
-                sender.getStages().getStage(stageIndex)::getStep,
-                new OperatorGuard(queryIds, receiver.getTimer()),
+                sendingStage.linkTo(getReceivingStage(ends.sorter, input), () -> index),
+                sendingStage::getStep,
+                new OperatorGuard(queryIds, ends.sorter.getTimer()),
                 memoryBytes);
-        var rows = new RowChannel(plan.routing(), rowSender, context.location().taskIndex(), link::addChannel);
-        receiver.addChannel(rows);
-        return new Channel(rows, rows.addReader(), queryIds);
+        var rows = new RowChannel(plan.routing(), sender, context.location().taskIndex(), link);
+        ends.sorter.addChannel(rows);
+        return new Channel(index, rows, new HashMap<>(), queryIds);
+    }
+
+    private static ChannelReader addReader(Channel channel, NodeOutput input, Ends ends) {
+        if (ends.receiver.equals(ends.sorter)) {
+            return channel.rows.addReader();
+        }
+        ChannelReader reader = channel.rows.addQueuedReader();
+        Stage stage = getReceivingStage(ends.receiver, input);
+        stage.addDependency(getReceivingStage(ends.sorter, input));
+        stage.addInput(channel.index, _ -> reader.emitQueuedRows());
+        return reader;
+    }
+
+    private static Stage getReceivingStage(Fragment fragment, NodeOutput input) {
+        return fragment.getStages().getStage(input.getStageIndex() + 1);
     }
 }

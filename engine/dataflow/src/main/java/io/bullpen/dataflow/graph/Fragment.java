@@ -14,7 +14,9 @@ import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.Step;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -28,6 +30,7 @@ final class Fragment {
     private final BufferPool pool;
     private final WorkQueue queue;
     private final LongSupplier nanoClock;
+    private final FragmentGauges gauges = new FragmentGauges();
     private final StageList stages;
     private final OutputCollector outputs;
     private final OutputSharing outputSharing = new OutputSharing();
@@ -40,10 +43,13 @@ final class Fragment {
     /** The channels whose rows this fragment sorts. */
     private final List<RowChannel> channels = new ArrayList<>();
 
+    /** The nanoseconds and the computed rows since {@link #takeWork}. A simulated thread takes no time. */
+    private final AtomicLong work = new AtomicLong();
+
     /** {@code channelIndexes} numbers the channels of the whole graph. */
-    Fragment(String id, BufferPool pool, GraphContext context, IntSupplier channelIndexes) {
+    Fragment(WorkQueue parentQueue, BufferPool pool, GraphContext context, IntSupplier channelIndexes) {
         this.pool = pool;
-        queue = new SerialQueue(id.equals(FragmentPlan.SOURCE) ? context.sourceQueue() : context.queue());
+        queue = new SerialQueue(parentQueue);
         nanoClock = context.nanoClock();
         stages = new StageList(context.location(), channelIndexes);
         outputs = new OutputCollector(context.pages());
@@ -73,6 +79,14 @@ final class Fragment {
         return computedRows;
     }
 
+    FragmentGauges getGauges() {
+        return gauges;
+    }
+
+    long takeWork() {
+        return work.getAndSet(0);
+    }
+
     void addUnmanagedOperator(Operator operator) {
         unmanagedOperators.add(operator);
     }
@@ -82,14 +96,14 @@ final class Fragment {
     }
 
     /**
-     * Runs {@code stage} for {@code step}, after its earlier steps and {@code dependencies}.
+     * Runs {@code stage} for {@code step}, after its earlier steps.
      *
      * @param input passes the step's rows to the operators
      * @param clock times the operators, unless it is null
      */
     CompletableFuture<TaskGraph.StageOutput> startStage(
-            Stage stage, Step step, CompletableFuture<?> dependencies, Runnable input, @Nullable Scheduler clock) {
-        return stage.appendWork(dependencies, () -> {
+            Stage stage, Step step, Runnable input, @Nullable Scheduler clock) {
+        return stage.appendWork(() -> {
             var run = new StageRun(stage);
             queue.executeItem(
                     step.end().timeNanos(),
@@ -104,11 +118,15 @@ final class Fragment {
 
     /** Runs {@code action} between the last step that {@code stage} has started and its next one. */
     <T> CompletableFuture<T> runAfterStage(Stage stage, Supplier<T> action) {
-        return stage.appendWork(CompletableFuture.allOf(), () -> queue.submitItem(Long.MIN_VALUE + 1, action));
+        return stage.appendWork(() -> queue.submitItem(Long.MIN_VALUE + 1, () -> gauges.runExclusively(action)));
     }
 
-    /** Returns the memory of the buffers and caches, after it has cleared caches that exceed {@code maxCacheBytes}. */
-    long reconcileBuffers(long maxCacheBytes) {
+    /** Returns a gauge of the memory of the buffers and caches. It clears the caches if they exceed {@code maxCacheBytes}. */
+    Supplier<Long> addBufferGauge(long maxCacheBytes) {
+        return gauges.addGauge(0L, () -> reconcileBuffers(maxCacheBytes));
+    }
+
+    private long reconcileBuffers(long maxCacheBytes) {
         long cacheBytes =
                 unmanagedOperators.stream().mapToLong(Operator::getCacheBytes).sum()
                         + channels.stream().mapToLong(RowChannel::getCacheBytes).sum();
@@ -132,23 +150,29 @@ final class Fragment {
         }
 
         void runPart(Runnable beginning) {
-            long startNanos = nanoClock.getAsLong();
             try {
-                beginning.run();
-                if (stage.tryFinishStep()) {
-                    List<PagedChunk> chunks = outputs.takeChunks();
-                    List<StageMessage> messages = stage.getExchanges().takeMessages();
-                    busyNanos += nanoClock.getAsLong() - startNanos;
-                    output.complete(
-                            new TaskGraph.StageOutput(messages, chunks, computedRows.takeCount(), 0, busyNanos));
-                } else {
-                    busyNanos += nanoClock.getAsLong() - startNanos;
-                    // No other stage may use the buffers before this one has finished, so it has the lowest rank.
-                    queue.executeItem(Long.MIN_VALUE, () -> runPart(() -> {}));
-                }
+                gauges.runExclusively(() -> tryFinishStep(beginning))
+                        .ifPresentOrElse(
+                                output::complete,
+                                // No other stage may use the buffers before this one has finished, so it has the lowest rank.
+                                () -> queue.executeItem(Long.MIN_VALUE, () -> runPart(() -> {})));
             } catch (RuntimeException | Error failure) {
                 output.completeExceptionally(failure);
             }
+        }
+
+        private Optional<TaskGraph.StageOutput> tryFinishStep(Runnable beginning) {
+            long startNanos = nanoClock.getAsLong();
+            beginning.run();
+            if (!stage.tryFinishStep()) {
+                busyNanos += nanoClock.getAsLong() - startNanos;
+                return Optional.empty();
+            }
+            List<PagedChunk> chunks = outputs.takeChunks();
+            List<StageMessage> messages = stage.getExchanges().takeMessages();
+            busyNanos += nanoClock.getAsLong() - startNanos;
+            work.addAndGet(busyNanos + computedRows.getCount());
+            return Optional.of(new TaskGraph.StageOutput(messages, chunks, computedRows.takeCount(), 0, busyNanos));
         }
     }
 }

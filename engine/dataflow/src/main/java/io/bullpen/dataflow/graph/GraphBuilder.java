@@ -2,6 +2,9 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.edge.Union;
+import io.bullpen.dataflow.graph.fragment.Division;
+import io.bullpen.dataflow.graph.fragment.DivisionChooser;
+import io.bullpen.dataflow.graph.fragment.FragmentPlan;
 import io.bullpen.dataflow.graph.output.DownstreamQueries;
 import io.bullpen.dataflow.graph.output.OutputBuffers;
 import io.bullpen.dataflow.graph.output.OutputCollector;
@@ -39,14 +42,17 @@ final class GraphBuilder {
     private final PhysicalPlan plan;
     private final GraphContext context;
     private final TaskLocation location;
+    private final Map<String, ReferenceRows> referenceRows;
+    private final DivisionChooser divisions;
+    private final boolean serial;
     private final FragmentPlan fragmentPlan;
+    private final GraphProfiler profiler;
     private final SequencedMap<String, Fragment> fragmentsById = new LinkedHashMap<>();
     private final GraphMemory memory;
     private final OverInputs overInputs;
     private final DownstreamQueries queries;
     private final OperatorFactory operators;
     private final List<SourceScan> scans = new ArrayList<>();
-    private final GraphProfiler profiler = new GraphProfiler();
     private final Map<String, NodeOutput> outputsByNodeId = new HashMap<>();
 
     private final Map<String, BoundaryStages> boundaryStagesByNodeId = new HashMap<>();
@@ -61,28 +67,32 @@ final class GraphBuilder {
 
     /** Prepares a graph that takes over the state of {@code previous}, which must not be used afterwards. */
     GraphBuilder(
-            PhysicalPlan plan,
+            PhysicalPlan originalPlan,
             Map<String, ReferenceRows> referenceRows,
             GraphContext context,
             @Nullable GraphParts previous) {
-        this.plan = plan;
+        this.referenceRows = referenceRows;
         this.context = context;
         this.previous = previous;
         location = context.location();
-        fragmentPlan = new FragmentPlan(plan, location.taskCount());
+        divisions = previous == null ? new DivisionChooser() : previous.divisions();
+        serial = StatefulNode.hasSnapshotNodes(originalPlan);
+        fragmentPlan = new FragmentPlan(originalPlan, location.taskCount(), serial ? Division.NONE : divisions.beginGraph());
+        plan = fragmentPlan.getPlan();
+        profiler = new GraphProfiler(fragmentPlan);
         memory = new GraphMemory(context.pages());
         overInputs = new OverInputs(plan);
         queries = new DownstreamQueries(plan);
         operators = new OperatorFactory(
                 referenceRows,
-                new ExchangeBuilder(context, memory.getWorkerLimitBytes()),
+                new ExchangeBuilder(context, () -> channelCount++, memory.getWorkerLimitBytes()),
                 memory,
                 queries,
                 previous == null ? GraphState.createEmpty() : previous.state());
     }
 
     GraphParts buildGraph() {
-        List<String> fragmentIds = fragmentPlan.listFragmentIds(plan);
+        List<String> fragmentIds = fragmentPlan.listFragmentIds();
         fragmentIds.forEach(id -> addFragment(id, fragmentIds.size()));
         plan.nodes().forEach(this::addGuardedNode);
         MemoryAccount.Reservation reservation = context.pages().getReservation();
@@ -95,7 +105,7 @@ final class GraphBuilder {
         }
         GraphState state = operators.migrateState();
         previous = null;
-        return new GraphParts(context, scans, fragmentsById, profiler, memory, state, pathsByQuery);
+        return new GraphParts(context, fragmentPlan, referenceRows, divisions, scans, fragmentsById, profiler, memory, state, pathsByQuery);
     }
 
     /** A reattached operator keeps its pool, whose used buffers can refer to the graph that it leaves. */
@@ -107,7 +117,7 @@ final class GraphBuilder {
         pool.getBatchLimit().beginGraph();
         pool.getStringResults().beginGraph(memory.getWorkingSetBytes() / fragmentCount);
         pool.getStringResults().setHardLimit(context.pages().getReservation()::getMaxBytes);
-        Fragment fragment = new Fragment(id, pool, context, () -> channelCount++);
+        Fragment fragment = new Fragment(serial || id.equals(FragmentPlan.SOURCE) ? context.sourceQueue() : context.queue(), pool, context, () -> channelCount++);
         if (predecessor != null) {
             fragment.getTimer().inheritResult(predecessor.getTimer());
         }
@@ -160,6 +170,8 @@ final class GraphBuilder {
                 node.inputIds().isEmpty() ? node.id() : node.inputIds().getFirst());
         OperatorGuard guard = new OperatorGuard(queries.listQueryIds(node), fragment.getTimer());
         fragment.getStages().setGuard(guard);
+        // The sender of an exchange counts for the node whose rows it sends.
+        fragment.getTimer().assignCounter(guard.queryIds(), node.operator() instanceof PhysicalOperator.Exchange ? node.getOnlyInputId() : node.id());
         guard.runAction(() -> addNode(node, fragment, guard));
     }
 
@@ -218,7 +230,8 @@ final class GraphBuilder {
     private void addExchange(PhysicalNode node, Fragment sender, NodeOutput input, QueryPath path) {
         Fragment receiver = getFragment(node.id());
         NodeOutput output = input.deriveOutput(node.operator(), receiver.getPool());
-        ExchangeOperator exchange = operators.createExchange(node, input, sender, receiver, output.getScope());
+        Fragment sorter = Objects.requireNonNull(fragmentsById.get(fragmentPlan.getSorterId(node.id())));
+        ExchangeOperator exchange = operators.createExchange(node, input, new ExchangeBuilder.Ends(sender, sorter, receiver), output.getScope());
         sender.getStages().addOperator(input, exchange, output);
         sender.addUnmanagedOperator(exchange);
         addOutput(node, output, exchange::getReceiverBytes, path.appendOperator(exchange));

@@ -1,6 +1,9 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.fragment.DivisionChooser;
+import io.bullpen.dataflow.graph.fragment.FragmentPlan;
 import io.bullpen.dataflow.graph.state.GraphMemory;
+import io.bullpen.plan.table.ReferenceRows;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedCollection;
@@ -13,6 +16,9 @@ import java.util.SequencedMap;
  */
 record GraphParts(
         GraphContext context,
+        FragmentPlan plan,
+        Map<String, ReferenceRows> referenceRows,
+        DivisionChooser divisions,
         List<SourceScan> scans,
         SequencedMap<String, Fragment> fragmentsById,
         GraphProfiler profiler,

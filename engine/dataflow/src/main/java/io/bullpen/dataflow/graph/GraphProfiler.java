@@ -2,6 +2,7 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.edge.RowCounter;
+import io.bullpen.dataflow.graph.fragment.FragmentPlan;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import java.util.HashMap;
@@ -12,10 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts the rows of every node, once per batch. */
 final class GraphProfiler {
+    private final FragmentPlan plan;
     private final Map<String, NodeCounters> countersByNodeId = new HashMap<>();
     private final Map<Integer, NodeCounters> outputsByQueryId = new HashMap<>();
 
     private record NodeCounters(PhysicalNode node, RowCounter rows, LongSupplier retainedBytes) {}
+
+    GraphProfiler(FragmentPlan plan) {
+        this.plan = plan;
+    }
 
     void addNode(PhysicalNode node, NodeOutput rows, LongSupplier retainedBytes) {
         NodeCounters counters = new NodeCounters(node, new RowCounter(), retainedBytes);
@@ -35,7 +41,7 @@ final class GraphProfiler {
     private void collectProfiles(@Nullable NodeCounters counters, Map<String, OperatorProfile> profiles) {
         if (counters != null) {
             profiles.put(
-                    counters.node().id(),
+                    plan.getOriginalId(counters.node().id()),
                     new OperatorProfile(
                             counters.rows().getCount(), counters.retainedBytes().getAsLong()));
             counters.node().inputIds().forEach(inputId -> collectProfiles(countersByNodeId.get(inputId), profiles));

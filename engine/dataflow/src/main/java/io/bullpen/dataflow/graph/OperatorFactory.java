@@ -61,7 +61,7 @@ final class OperatorFactory {
             case PhysicalOperator.RowNumber numbering -> new RowNumberOperator(numbering, scope, downstream);
             case PhysicalOperator.PaneAggregate pane ->
                 new PaneAggregateOperator(pane, shareKeyTable(input, pane.keys()), scope, downstream);
-            case PhysicalOperator.Exchange _ -> createExchange(node, input, fragment, fragment, downstream);
+            case PhysicalOperator.Exchange _ -> createExchange(node, input, new ExchangeBuilder.Ends(fragment, fragment, fragment), downstream);
             case PhysicalOperator.Stateful stateful ->
                 addStatefulNode(node.id(), stateful, fragment, input, downstream);
             case PhysicalOperator.Scan _, PhysicalOperator.Union _, PhysicalOperator.Output _ ->
@@ -69,17 +69,15 @@ final class OperatorFactory {
         };
     }
 
-    /** Returns the exchange {@code node} from {@code input} in {@code sender} to {@code downstream} in {@code receiver}. */
     ExchangeOperator createExchange(
-            PhysicalNode node, NodeOutput input, Fragment sender, Fragment receiver, BatchConsumer downstream) {
+            PhysicalNode node, NodeOutput input, ExchangeBuilder.Ends ends, BatchConsumer downstream) {
         var plan = (PhysicalOperator.Exchange) node.operator();
         return exchanges.createExchange(
                 plan,
                 queries.listQueryIds(node),
                 input,
-                sender,
-                receiver,
-                () -> createClusters(plan.order(), receiver.getStages().getStage(input.getStageIndex() + 1)),
+                ends,
+                () -> createClusters(plan.order(), ends.sorter().getStages().getStage(input.getStageIndex() + 1)),
                 downstream);
     }
 

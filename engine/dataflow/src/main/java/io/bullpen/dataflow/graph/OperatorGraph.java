@@ -41,6 +41,7 @@ public final class OperatorGraph implements TaskGraph {
     private final GraphParts parts;
 
     private final int stageCount;
+    private final List<Supplier<Long>> bufferGauges;
     private @Nullable Scheduler timingClock;
 
     private OperatorGraph(GraphParts parts) {
@@ -49,6 +50,8 @@ public final class OperatorGraph implements TaskGraph {
                 .mapToInt(fragment -> fragment.getStages().getIndexLimit())
                 .max()
                 .orElseThrow();
+        long maxCacheBytes = parts.context().getThreadShareBytes() / CACHE_DIVISOR / parts.getFragments().size();
+        bufferGauges = parts.getFragments().stream().map(fragment -> fragment.addBufferGauge(maxCacheBytes)).toList();
     }
 
     /** Returns a graph with empty state and no memory limit. */
@@ -172,6 +175,23 @@ public final class OperatorGraph implements TaskGraph {
     }
 
     @Override
+    public boolean reviseDivision(long threadWork, int threadCount) {
+        Map<String, Long> workByFragment = new HashMap<>();
+        Map<String, Long> nanosByNodeId = new HashMap<>();
+        parts.fragmentsById().forEach((id, fragment) -> {
+            workByFragment.put(id, fragment.takeWork());
+            nanosByNodeId.putAll(fragment.getTimer().computeNanosByNode());
+        });
+        return !StatefulNode.hasSnapshotNodes(parts.plan().getOriginalPlan()) && parts.divisions().reviseDivision(parts.plan(), workByFragment, threadWork, threadCount, nanosByNodeId)
+                && !parts.plan().hasSlices();
+    }
+
+    @Override
+    public TaskGraph rebuildGraph() {
+        return switchPlan(parts.plan().getOriginalPlan(), parts.referenceRows());
+    }
+
+    @Override
     public Map<String, OperatorProfile> profileQuery(int queryId) {
         return parts.profiler().profileQuery(queryId);
     }
@@ -186,15 +206,8 @@ public final class OperatorGraph implements TaskGraph {
     @Override
     public void reconcileMemory() {
         GraphContext context = parts.context();
-        long maxCacheBytes = context.getThreadShareBytes()
-                / CACHE_DIVISOR
-                / parts.getFragments().size();
-        parts.memory()
-                .reserveBuffers(context.strings().getRetainedBytes()
-                                / context.location().countLocalTasks()
-                        + parts.getFragments().stream()
-                                .mapToLong(fragment -> fragment.reconcileBuffers(maxCacheBytes))
-                                .sum());
+        long stringBytes = context.strings().getRetainedBytes() / context.location().countLocalTasks();
+        parts.memory().reserveBuffers(stringBytes + bufferGauges.stream().mapToLong(Supplier::get).sum());
     }
 
     @Override
@@ -258,7 +271,7 @@ public final class OperatorGraph implements TaskGraph {
             Stage stage = fragment.getStages().findStage(stageIndex);
             if (stage != null) {
                 outputs.add(fragment.startStage(
-                        stage, step, CompletableFuture.allOf(), () -> input.accept(stage), timingClock));
+                        stage, step, () -> input.accept(stage), timingClock));
             }
         }
         CompletableFuture<StageOutput> united = Futures.collectAll(outputs).thenApply(this::uniteOutputs);

@@ -2,6 +2,7 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.environment.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ final class OperatorTimer {
     private static final long HALF_LIFE_NANOS = Duration.ofMinutes(1).toNanos();
 
     private final IdentityHashMap<List<Integer>, Counter> countersByQueryIds = new IdentityHashMap<>();
+    private final Map<String, List<Counter>> countersByNodeId = new HashMap<>();
     private Counter current = getCounter(List.of());
     private Map<Integer, Long> inheritedNanos = Map.of();
     private @Nullable Scheduler clock;
@@ -27,6 +29,11 @@ final class OperatorTimer {
     /** Returns the counter of {@code queryIds}, which may grow while the graph is built. */
     Counter getCounter(List<Integer> queryIds) {
         return countersByQueryIds.computeIfAbsent(queryIds, _ -> new Counter());
+    }
+
+    /** Attributes the time of {@code queryIds}, which is the list of one guard, to a plan node. */
+    void assignCounter(List<Integer> queryIds, String nodeId) {
+        countersByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(getCounter(queryIds));
     }
 
     /** Reports the result of the previous plan until this one has a timed step. */
@@ -55,6 +62,14 @@ final class OperatorTimer {
         return previous;
     }
 
+    /** Any thread may call it, and may miss the latest time. */
+    Map<String, Long> computeNanosByNode() {
+        Map<String, Long> nanosByNodeId = new HashMap<>();
+        countersByNodeId.forEach((nodeId, counters) -> nanosByNodeId.put(nodeId, counters.stream().mapToLong(counter -> counter.nanos).sum()));
+        return nanosByNodeId;
+    }
+
+    /** Any thread may call it, and may miss the latest time. */
     Map<Integer, Long> computeNanosByQuery() {
         Map<Integer, Long> nanosByQuery = new HashMap<>();
         countersByQueryIds.forEach((queryIds, counter) ->

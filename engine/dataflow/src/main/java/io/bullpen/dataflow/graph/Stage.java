@@ -5,6 +5,7 @@ import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.runtime.StageChannel;
+import io.bullpen.runtime.StageLink;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.StepListener;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,8 @@ final class Stage {
     private final List<StatefulNode> statefulNodes = new ArrayList<>();
     private final ExchangeGroup exchanges;
     private final Int2ObjectMap<StageChannel> inputsByChannel = new Int2ObjectLinkedOpenHashMap<>();
+
+    private final List<Stage> dependencies = new ArrayList<>();
 
     /** The work that was appended last. Unlike the other fields, it belongs to the thread that drives the graph. */
     private CompletableFuture<?> lastWork = CompletableFuture.allOf();
@@ -80,6 +84,20 @@ final class Stage {
         idleEndNanos.add(Long.MAX_VALUE);
     }
 
+    /** Returns the link to {@code receiver}, which is the next stage of any fragment. */
+    StageLink linkTo(Stage receiver, IntSupplier channelIndexes) {
+        return channel -> {
+            int channelIndex = channelIndexes.getAsInt();
+            receiver.addInput(channelIndex, channel);
+            return exchanges.addChannel(channelIndex, channel);
+        };
+    }
+
+    /** Makes the work of this stage wait for what was appended to {@code other} before. */
+    void addDependency(Stage other) {
+        dependencies.add(other);
+    }
+
     void addInput(int channelIndex, StageChannel channel) {
         inputsByChannel.put(channelIndex, channel);
     }
@@ -94,10 +112,13 @@ final class Stage {
         }
     }
 
-    /** Calls {@code starter} once {@code dependencies} and all earlier work of this stage have succeeded. */
-    <T> CompletableFuture<T> appendWork(CompletableFuture<?> dependencies, Supplier<CompletableFuture<T>> starter) {
-        CompletableFuture<T> work =
-                CompletableFuture.allOf(lastWork, dependencies).thenCompose(_ -> starter.get());
+    /** Calls {@code starter} once all earlier work of this stage and its dependencies has succeeded. */
+    <T> CompletableFuture<T> appendWork(Supplier<CompletableFuture<T>> starter) {
+        CompletableFuture<?> ready = lastWork;
+        for (Stage dependency : dependencies) {
+            ready = CompletableFuture.allOf(ready, dependency.lastWork);
+        }
+        CompletableFuture<T> work = ready.thenCompose(_ -> starter.get());
         lastWork = CompletableFuture.allOf(work);
         return work;
     }

@@ -42,16 +42,7 @@ final class StageList {
 
     /** Returns the link from the stage at {@code index} to the next stage of the same fragment. */
     StageLink getLink(int index) {
-        return createLink(index, this);
-    }
-
-    /** Returns the link from the stage at {@code index} to the next stage of {@code receiver}. */
-    StageLink createLink(int index, StageList receiver) {
-        return channel -> {
-            int channelIndex = channelIndexes.getAsInt();
-            receiver.getStage(index + 1).addInput(channelIndex, channel);
-            return getStage(index).getExchanges().addChannel(channelIndex, channel);
-        };
+        return getStage(index).linkTo(getStage(index + 1), channelIndexes);
     }
 
     /** Sets the guard of the operators that are added next. */

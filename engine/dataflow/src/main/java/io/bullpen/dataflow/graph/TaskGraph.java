@@ -89,6 +89,17 @@ public interface TaskGraph {
     /** Moves the state to a graph for another plan, after all stages have finished a cut. */
     TaskGraph switchPlan(PhysicalPlan plan, Map<String, ReferenceRows> referenceRows);
 
+    /**
+     * Compares the work of each fragment since the previous call with {@code threadWork}, and returns true if {@link #rebuildGraph} should
+     * follow the next cut. {@link #switchPlan} applies the result too. <em>Work</em> is the sum of busy nanoseconds and computed rows.
+     *
+     * @param threadWork the work of the whole task in that time, divided by its {@code threadCount}
+     */
+    boolean reviseDivision(long threadWork, int threadCount);
+
+    /** Is {@link #switchPlan} to the same plan. Other shards need not do the same. */
+    TaskGraph rebuildGraph();
+
     /** Returns the counters of the operators between the scan and the output of a query, by node ID. */
     Map<String, OperatorProfile> profileQuery(int queryId);
 

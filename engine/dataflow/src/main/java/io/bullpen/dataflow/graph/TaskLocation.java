@@ -14,7 +14,7 @@ public record TaskLocation(int taskIndex, int taskCount, IntPredicate localTasks
         return new TaskLocation(taskIndex, taskCount, task -> task == taskIndex);
     }
 
-    int countLocalTasks() {
+    public int countLocalTasks() {
         return (int) IntStream.range(0, taskCount).filter(localTasks).count();
     }
 }

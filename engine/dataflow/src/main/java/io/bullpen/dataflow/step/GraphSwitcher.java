@@ -48,6 +48,7 @@ public final class GraphSwitcher {
     private final List<Consumer<TaskGraph>> pendingRestores = new ArrayList<>();
 
     private @Nullable TaskGraph graph;
+    private long revisedWork;
     private Phase phase = Phase.OUTDATED;
 
     private enum Phase {
@@ -79,6 +80,19 @@ public final class GraphSwitcher {
 
     void markOutdated() {
         phase = Phase.OUTDATED;
+    }
+
+    /** Returns true if {@link #rebuildGraph} should follow the next cut. {@code computedRowCount} is the total of the task. */
+    boolean reviseDivision(long computedRowCount) {
+        // A task has a shard for each thread that it is meant to use.
+        int threadCount = Math.min(context.queue().getParallelism(), context.location().countLocalTasks());
+        long newWork = context.queue().getBusyNanos() + computedRowCount - revisedWork;
+        revisedWork += newWork;
+        return threadCount > 1 && findGraph().orElseThrow().reviseDivision(newWork / threadCount, threadCount);
+    }
+
+    void rebuildGraph() {
+        graph = findGraph().orElseThrow().rebuildGraph();
     }
 
     boolean isCurrent() {

@@ -27,6 +27,7 @@ final class PendingStep {
 
     private boolean hasAllInputs = true;
 
+    private boolean rebuildsGraph;
     private int startedCount;
     private int finishedCount;
 
@@ -58,6 +59,16 @@ final class PendingStep {
     void setStageInputs(List<StageMessage> inputs) {
         stageInputs = inputs;
         hasAllInputs = true;
+    }
+
+    /** Makes this shard alone replace its graph after the step. */
+    void requestRebuild() {
+        rebuildsGraph = true;
+    }
+
+    /** Returns true if no later step may start before this one has finished. */
+    boolean endsGraph() {
+        return rebuildsGraph || announcement.planChange();
     }
 
     int countStartedStages() {

@@ -36,7 +36,7 @@ public final class StepRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(StepRunner.class);
 
     /** Shares no factor with the steps of a second, a minute or an hour, so that window ends are timed in proportion. */
-    private static final int STEPS_PER_TIMED_STEP = 7;
+    public static final int STEPS_PER_TIMED_STEP = 7;
 
     private final ShardLinks links;
     private final Scope scope;
@@ -135,7 +135,7 @@ public final class StepRunner {
                     && step.countFinishedStages() == getGraph().getStageCount()
                     && step.isStateWritten()) {
                 finishStep(step);
-            } else if (step.getAnnouncement().planChange()) {
+            } else if (step.endsGraph()) {
                 return;
             } else {
                 startedLimit = step.countStartedStages();
@@ -160,6 +160,9 @@ public final class StepRunner {
         TaskGraph graph = getGraph();
         graph.setTimingClock(step.getAnnouncement().step() % STEPS_PER_TIMED_STEP == 0 ? scope : null);
         int stage = step.countStartedStages();
+        if (stage == 0 && step.getInterval().cut() && graphs.reviseDivision(counters.getValue(TaskMetric.COMPUTED_ROWS))) {
+            step.requestRebuild();
+        }
         List<StageMessage> inputs = step.takeStageInputs();
         CompletableFuture<TaskGraph.StageOutput> output = stage == 0
                 ? graph.startSourceStage(step.getInterval(), () -> releaseRows(step))
@@ -224,6 +227,8 @@ public final class StepRunner {
         }
         if (step.getAnnouncement().planChange()) {
             graphs.markOutdated();
+        } else if (step.endsGraph()) {
+            graphs.rebuildGraph();
         }
         progressListener.run();
     }

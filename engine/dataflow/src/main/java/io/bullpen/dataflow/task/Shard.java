@@ -62,6 +62,7 @@ final class Shard {
             ShardAssignment assignment,
             TaskParts task,
             Scope scope,
+            WorkQueue fragmentQueue,
             PageStore pages,
             CheckpointStore store,
             Catalog catalog) {
@@ -85,9 +86,8 @@ final class Shard {
                         this::onProgress))
                 .toList());
         var links = new ShardLinks(task.links(), assignment.shard(), settings.maxSingleRowTasks());
-        WorkQueue ownQueue = WorkQueue.ofExecutor(scope);
         var context = new GraphContext(
-                links.getLocation(), pages, task.strings(), ownQueue, ownQueue, scope::getElapsedNanos);
+                links.getLocation(), pages, task.strings(), WorkQueue.ofExecutor(scope), fragmentQueue, scope::getElapsedNanos);
         var graphs = new GraphSwitcher(assignment, context, host.getPlanCache(), scope, store, readers);
         var router = new OutputRouter(
                 assignment.shard(),

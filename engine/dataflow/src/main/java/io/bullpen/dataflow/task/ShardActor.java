@@ -7,6 +7,7 @@ import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.ShardAssignment;
+import io.bullpen.environment.ClosableQueue;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.SerialScheduler;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardActor {
     private final ShardAssignment assignment;
     private final Scope scope;
+    private final ClosableQueue fragmentQueue;
     private final PageStore pages;
     private final CheckpointStore store;
 
@@ -41,12 +43,16 @@ final class ShardActor {
                     attributeExhaustion(failure instanceof PageFetchException fetch ? fetch.getFailure() : failure);
             taskScope.execute(() -> taskScope.fail(attributed));
         });
+        fragmentQueue = new ClosableQueue(host.getWorkQueue(assignment.id()));
+        scope.addCloseAction(() -> {
+            var _ = fragmentQueue.close();
+        });
         pages = host.openPageStore();
         store = new CheckpointStore(assignment, host, scope, pages, stateWriter);
         // The sink reads the shard's pages for as long as the task runs.
         taskScope.addCloseAction(() -> items.execute(() -> {
             scope.close();
-            pages.close();
+            var _ = fragmentQueue.close().thenRunAsync(pages::close, items);
         }));
     }
 
@@ -72,7 +78,7 @@ final class ShardActor {
     /** Must follow {@link #readState}, and precede the other calls. */
     void start(TaskParts task, Catalog catalog) {
         scope.execute(() -> {
-            shard = new Shard(assignment, task, scope, pages, store, catalog);
+            shard = new Shard(assignment, task, scope, fragmentQueue, pages, store, catalog);
             shard.restoreState(stateFiles);
             stateFiles = List.of();
         });

@@ -84,6 +84,9 @@ final class GraphDriver {
             if (checkpoint) {
                 tasks.forEach(this::writeStateFile);
             }
+            if (planChange || checkpoint) {
+                tasks.forEach(this::reviseDivision);
+            }
             if (checkpoint && random.nextInt(4) == 0) {
                 startTasks(endNanos);
             } else if (planChange) {
@@ -95,6 +98,13 @@ final class GraphDriver {
         runSteps(pendingSteps, unreleasedRows);
         tasks.forEach(task -> task.pages.close());
         return output;
+    }
+
+    /** The graphs have no clock, so their work is their rows. Each divides its fragments in another way. */
+    private void reviseDivision(DrivenTask task) {
+        if (task.graph.reviseDivision(1L << memoryRandom.nextInt(14), memoryRandom.nextInt(2, 9))) {
+            task.graph = task.graph.rebuildGraph();
+        }
     }
 
     private SortedSet<Position> drawStepEnds() {

@@ -36,6 +36,7 @@ public final class GraphBenchmark {
     private static final int CHECKPOINT_MILLIS = 5000;
 
     private final Settings settings;
+    private int rebuildCount;
 
     /** The options of {@code bullpen bench-graph}. Times and rates are in event time. */
     public record Settings(
@@ -97,6 +98,7 @@ public final class GraphBenchmark {
         try (GraphTasks tasks = new GraphTasks(workload, choices, settings, toTimeNanos(0))) {
             runSteps(workload, tasks, createFeed(stream, settings.seed()))
                     .printReport(out, (double) settings.rate() * settings.measuredSeconds());
+            out.println(rebuildCount + " rebuilds to divide a shard among threads");
             printMemory(out, tasks);
         }
     }
@@ -172,6 +174,7 @@ public final class GraphBenchmark {
         }
         if (checkpoint) {
             tasks.writeCheckpoint(totals);
+            rebuildCount += tasks.reviseDivisions();
         }
         if (planChange) {
             tasks.switchPlan(endNanos);

@@ -10,7 +10,9 @@ import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.dataflow.step.Sequencer;
+import io.bullpen.dataflow.step.StepRunner;
 import io.bullpen.environment.Futures;
+import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.SerialQueue;
 import io.bullpen.environment.ThreadScheduler;
 import io.bullpen.environment.WorkPool;
@@ -42,9 +44,15 @@ final class GraphTasks implements AutoCloseable {
     /** Makes all calls to the graphs while steps run. */
     private final ThreadScheduler driver = new ThreadScheduler("driver");
 
+    private final WorkQueue queue;
     private final List<TaskGraph> graphs = new ArrayList<>();
     private final List<List<DecodedRows>> sourcesByStep = new ArrayList<>();
     private final List<Step> pendingSteps = new ArrayList<>();
+
+    /** The work of all shards since the last {@link #reviseDivisions}. */
+    private long work;
+
+    private long stepCount;
 
     GraphTasks(PlannedWorkload workload, PlanChoices choices, GraphBenchmark.Settings settings, long startNanos) {
         this.workload = workload;
@@ -52,20 +60,19 @@ final class GraphTasks implements AutoCloseable {
         threads = IntStream.range(0, settings.threadCount())
                 .mapToObj(index -> new ThreadScheduler("work-" + index))
                 .toList();
-        WorkQueue queue = new WorkPool(threads).createQueue(WorkPool.FOREGROUND_WEIGHT);
+        queue = new WorkPool(threads).createQueue(WorkPool.FOREGROUND_WEIGHT);
         PhysicalPlan plan = workload.buildPlan(startNanos, choices);
         int workerCount = settings.workerCount();
         List<TaskStrings> strings =
                 Stream.generate(TaskStrings::new).limit(workerCount).toList();
         for (int shard = 0; shard < settings.taskCount(); shard++) {
             int worker = shard % workerCount;
-            WorkQueue shardQueue = new SerialQueue(queue);
             var context = new GraphContext(
                     new TaskLocation(shard, settings.taskCount(), other -> other % workerCount == worker),
                     PageStore.createUnlimited(),
                     strings.get(worker),
-                    shardQueue,
-                    shardQueue,
+                    new SerialQueue(queue),
+                    queue,
                     THREADS::getCurrentThreadCpuTime);
             graphs.add(OperatorGraph.create(plan, workload.referenceRows(), context));
         }
@@ -120,7 +127,9 @@ final class GraphTasks implements AutoCloseable {
         totals.addElapsedTime(System.nanoTime() - startNanos);
         for (int index = 0; index < outputs.size(); index++) {
             totals.addStage(index % stageCount, outputs.get(index));
+            work += outputs.get(index).stream().mapToLong(output -> output.busyNanos() + output.computedRowCount()).sum();
         }
+        stepCount += pendingSteps.size();
         pendingSteps.clear();
     }
 
@@ -140,6 +149,20 @@ final class GraphTasks implements AutoCloseable {
         }
         totals.addCpuTime("checkpoint", measureCpuNanos() - startNanos);
         totals.addCheckpoint(byteCount);
+    }
+
+    /** Follows a cut. Returns the number of shards that have rebuilt their graphs. */
+    int reviseDivisions() {
+        int threadCount = Math.min(queue.getParallelism(), graphs.size());
+        int rebuildCount = 0;
+        for (int shard = 0; shard < graphs.size(); shard++) {
+            if (threadCount > 1 && graphs.get(shard).reviseDivision(work / threadCount, threadCount)) {
+                graphs.set(shard, graphs.get(shard).rebuildGraph());
+                rebuildCount++;
+            }
+        }
+        work = 0;
+        return rebuildCount;
     }
 
     void switchPlan(long timeNanos) {
@@ -162,7 +185,10 @@ final class GraphTasks implements AutoCloseable {
             int stepIndex, int stage) {
         Step step = pendingSteps.get(stepIndex);
         List<DecodedRows> sources = sourcesByStep.get(stepIndex);
-        return sent -> IntStream.range(0, graphs.size())
+        Scheduler clock = (stepCount + stepIndex) % StepRunner.STEPS_PER_TIMED_STEP == 0 ? driver : null;
+        return sent -> {
+ graphs.forEach(graph -> graph.setTimingClock(clock));
+ return IntStream.range(0, graphs.size())
                 .mapToObj(shard -> stage == 0
                         ? graphs.get(shard).startSourceStage(step, () -> List.of(sources.get(shard)))
                         : graphs.get(shard)
@@ -173,6 +199,7 @@ final class GraphTasks implements AutoCloseable {
                                                 .map(sender -> sender.messages().get(shard))
                                                 .toList()))
                 .toList();
+        };
     }
 
     /** Returns the CPU time of the calling thread and the pool. */

@@ -91,7 +91,7 @@ public final class GraphMemory {
     }
 
     /** Returns true unless {@code keys} belong to another domain than {@code domain}. */
-    boolean tryAssignKeys(StoredKeys keys, KeyDomain domain) {
+    private boolean tryAssignKeys(StoredKeys keys, KeyDomain domain) {
         return assignedKeys
                         .computeIfAbsent(keys, _ -> new HashMap<>(Map.of(domain, keys)))
                         .get(domain)
@@ -132,7 +132,9 @@ public final class GraphMemory {
 
     void addHeapBytes(long byteCount) {
         if (byteCount != 0) {
-            operatorBytes += byteCount;
+            synchronized (this) {
+operatorBytes += byteCount;
+}
             evictWhileOverdrawn();
         }
     }
@@ -144,7 +146,9 @@ public final class GraphMemory {
 
     /** Sets the memory of the operators that cannot free any, and makes room for other tasks if this one must. */
     public void reserveBuffers(long byteCount) {
-        bufferBytes = byteCount;
+synchronized (this) {
+bufferBytes = byteCount;
+}
         evictWhileOverdrawn();
     }
 
@@ -172,7 +176,7 @@ public final class GraphMemory {
     }
 
     /** Returns the largest load since the previous call, without its largest key. */
-    public long takeLargestLoadBytes() {
+    public synchronized long takeLargestLoadBytes() {
         long byteCount = largestLoadBytes;
         largestLoadBytes = 0;
         return byteCount;
@@ -208,7 +212,7 @@ public final class GraphMemory {
         }
     }
 
-    private void updateReservation() {
+    private synchronized void updateReservation() {
         long requiredBytes = operatorBytes + bufferBytes;
         reservation.setPeakBytes(PEAK_FACTOR * largestBytes);
         reservation.addBytes(requiredBytes - reservedBytes);

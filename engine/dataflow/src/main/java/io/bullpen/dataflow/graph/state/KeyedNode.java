@@ -2,12 +2,10 @@ package io.bullpen.dataflow.graph.state;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlType;
-import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.exchange.Router;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.KeyFilter;
 import io.bullpen.runtime.KeyedOperator;
@@ -42,8 +40,8 @@ public final class KeyedNode implements StatefulNode {
     private final OperatorLinks links;
     private final Map<ColumnReference, ColumnReader> outputs = new LinkedHashMap<>();
     private final Consumer<BitSet> marker = this::markLiveKeys;
-    private GraphMemory memory;
-    private KeyDomain domain;
+    private final GraphMemory memory;
+    private final KeyDomain domain;
     private @Nullable KeyedNode predecessor;
 
     /** Is null until it is restored or first needed. */
@@ -166,27 +164,6 @@ public final class KeyedNode implements StatefulNode {
     @Override
     public void finishSlices() {
         getState().releaseAddresses();
-    }
-
-    @Override
-    public boolean tryReattach(
-            PhysicalOperator newPlan, NodeOutput input, BatchConsumer downstream, GraphMemory newMemory) {
-        KeyDomain newDomain = newMemory.getKeyDomain(input, keyedPlan.keys());
-        // A window merge reads the scope before its filters, which the links do not replace.
-        if (!newPlan.equals(plan)
-                || plan instanceof PhysicalOperator.WindowMerge
-                || (state != null && !newMemory.tryAssignKeys(state.getStoredKeys(), newDomain))
-                || !links.tryReattach(input, downstream)) {
-            return false;
-        }
-        memory = newMemory;
-        memory.addKeyedNode();
-        domain = newDomain;
-        reservedBytes = 0;
-        if (state != null) {
-            domain.addUser(state.getStoredKeys());
-        }
-        return true;
     }
 
     @Override

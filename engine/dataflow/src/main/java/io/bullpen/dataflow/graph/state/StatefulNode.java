@@ -2,7 +2,9 @@ package io.bullpen.dataflow.graph.state;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
+import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.KeyFilter;
 import io.bullpen.runtime.KeyedOperator;
@@ -49,6 +51,13 @@ public sealed interface StatefulNode extends Operator permits KeyedNode, Snapsho
         };
     }
 
+    /** Returns true if {@code plan} has a {@link SnapshotNode}. Those share memory, so their graph runs on one thread at a time. */
+    static boolean hasSnapshotNodes(PhysicalPlan plan) {
+        return plan.nodes().stream()
+                .map(PhysicalNode::operator)
+                .anyMatch(operator -> operator instanceof PhysicalOperator.Join || operator instanceof PhysicalOperator.Over);
+    }
+
     String getId();
 
     Operator getInstance();
@@ -70,7 +79,9 @@ public sealed interface StatefulNode extends Operator permits KeyedNode, Snapsho
     void finishSlices();
 
     /** Moves this node into a new graph and returns true, if it can serve there as {@code newPlan}. */
-    boolean tryReattach(PhysicalOperator newPlan, NodeOutput input, BatchConsumer downstream, GraphMemory newMemory);
+    default boolean tryReattach(PhysicalOperator newPlan, NodeOutput input, BatchConsumer downstream, GraphMemory newMemory) {
+        return false;
+    }
 
     /** Takes over the state of the predecessor, if there is one, once all columns are bound. */
     void migrateState();
