@@ -13,9 +13,11 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
- * Decides which keys to split, and how much of them each task computes. It minimizes the predicted CPU time of the busiest
- * task, its <em>load</em>, which follows from the plan and the data alone, never from a worker's utilization. Slices can
- * go to any task, so they also compensate for heavy source partitions and for the keys that stay unsplit.
+ * Decides which keys to split, and how much of them each shard computes. It minimizes the predicted CPU time of the busiest
+ * thread, its <em>load</em>, which follows from the plan and the data alone, never from a worker's utilization. The threads of a task
+ * share the work of its shards, and divide a frequent key by query. So slices pay only for a key that overloads a whole task, or whose
+ * largest operator overloads a thread. Slices can go to any shard, so they also compensate for heavy source partitions and for the
+ * keys that stay unsplit.
  */
 public final class KeySplitChooser {
     /** Splitting adds stages, which a smaller gain does not repay. */
@@ -33,12 +35,12 @@ public final class KeySplitChooser {
     private static final int MIN_SAMPLED_ROWS_PER_TASK = 80;
 
     private final List<SplittableLoad> parts;
-    private final int taskCount;
+    private final List<Integer> tasksByShard;
     private final double evenNanos;
 
-    private KeySplitChooser(List<SplittableLoad> parts, int taskCount, double evenNanos) {
+    private KeySplitChooser(List<SplittableLoad> parts, List<Integer> tasksByShard, double evenNanos) {
         this.parts = parts;
-        this.taskCount = taskCount;
+        this.tasksByShard = tasksByShard;
         this.evenNanos = evenNanos;
     }
 
@@ -47,19 +49,20 @@ public final class KeySplitChooser {
         return rows.countRecentRows() >= MIN_SAMPLED_ROWS_PER_TASK * taskCount;
     }
 
-    /** Returns {@code current}, or the splits that should replace it. {@code readerOfPartition} gives a task index. */
+    /** Returns {@code current}, or the splits that should replace it. {@code readerOfPartition} gives a shard. */
     public static List<KeySplit> chooseSplits(
             PlanCosts costs,
             RecentRows rows,
-            int taskCount,
+            List<Integer> tasksByShard,
             IntUnaryOperator readerOfPartition,
             List<KeySplit> current) {
 
+        int taskCount = tasksByShard.size();
         List<SplittableLoad> parts = new ArrayList<>();
         parts.add(new ReaderLoad(costs, rows, taskCount, readerOfPartition, current));
         costs.routings()
                 .forEach(routing -> parts.add(new RoutingLoad(routing, costs.table(), rows, taskCount, current)));
-        return new KeySplitChooser(parts, taskCount, costs.evenNanos()).reviseSplits(current);
+        return new KeySplitChooser(parts, tasksByShard, costs.evenNanos()).reviseSplits(current);
     }
 
     /** Below, a list of optional splits has one element for each of {@code parts}. */
@@ -96,7 +99,7 @@ public final class KeySplitChooser {
             splits.set(index, candidates.get(index).get((int)
                     loads.stream().takeWhile(load -> load > acceptedLoad).count()));
         }
-        double[] sliceLoads = distributeSlices(sumOwnerLoads(splits, /* ignoresNoise= */ false), splits);
+        double[] sliceLoads = distributeSlices(shareLoads(listOwnerLoads(splits, /* ignoresNoise= */ false)), splits);
         double meanLoad = Arrays.stream(sliceLoads).average().orElseThrow();
         List<Double> weights = Arrays.stream(sliceLoads)
                 .mapToObj(load -> Math.rint(WEIGHT_RESOLUTION * load / meanLoad) / WEIGHT_RESOLUTION)
@@ -108,31 +111,61 @@ public final class KeySplitChooser {
 
     /** Returns the load with the best task weights. */
     private double predictBalancedLoad(List<Optional<KeySplit>> splits) {
-        double[] ownerLoads = sumOwnerLoads(splits, /* ignoresNoise= */ false);
-        double[] sliceLoads = distributeSlices(ownerLoads, splits);
-        return IntStream.range(0, ownerLoads.length)
-                .mapToDouble(task -> ownerLoads[task] + sliceLoads[task])
-                .max()
-                .orElseThrow();
+        List<double[]> loadsByPart = listOwnerLoads(splits, /* ignoresNoise= */ false);
+        double[] sliceLoads = distributeSlices(shareLoads(loadsByPart), splits);
+        double totalLoad = Arrays.stream(sliceLoads).sum();
+        for (int index = 0; totalLoad > 0 && index < parts.size(); index++) {
+            double fraction = splits.get(index).map(parts.get(index)::sumSliceLoads).orElse(0.0) / totalLoad;
+            double[] loads = loadsByPart.get(index);
+            Arrays.setAll(loads, shard -> loads[shard] + fraction * sliceLoads[shard]);
+        }
+        return findHighestLoad(loadsByPart, splits);
     }
 
     /** Returns the load with the task weights that {@code splits} have. */
     private double predictLoad(List<Optional<KeySplit>> splits) {
-        double[] loads = sumOwnerLoads(splits, /* ignoresNoise= */ true);
+        List<double[]> loadsByPart = listOwnerLoads(splits, /* ignoresNoise= */ true);
         for (int index = 0; index < parts.size(); index++) {
             SplittableLoad part = parts.get(index);
+            double[] loads = loadsByPart.get(index);
             splits.get(index).ifPresent(split -> part.addSliceLoads(split, loads));
         }
-        return Arrays.stream(loads).max().orElseThrow();
+        return findHighestLoad(loadsByPart, splits);
     }
 
-    private double[] sumOwnerLoads(List<Optional<KeySplit>> splits, boolean ignoresNoise) {
-        double[] loads = new double[taskCount];
-        Arrays.fill(loads, evenNanos / taskCount);
+    /** Returns the loads of each part, by shard. */
+    private List<double[]> listOwnerLoads(List<Optional<KeySplit>> splits, boolean ignoresNoise) {
+        List<double[]> loadsByPart = new ArrayList<>();
         for (int index = 0; index < parts.size(); index++) {
-            parts.get(index).addOwnerLoads(splits.get(index), ignoresNoise, loads);
+            loadsByPart.add(new double[tasksByShard.size()]);
+            parts.get(index).addOwnerLoads(splits.get(index), ignoresNoise, loadsByPart.getLast());
         }
-        return loads;
+        return loadsByPart;
+    }
+
+    private double findHighestLoad(List<double[]> loadsByPart, List<Optional<KeySplit>> splits) {
+        double highestLoad = Arrays.stream(shareLoads(loadsByPart)).max().orElseThrow();
+        for (int index = 0; index < parts.size(); index++) {
+            double serialFraction = splits.get(index).isPresent() ? 1 : parts.get(index).getSerialFraction();
+            highestLoad = Math.max(highestLoad, serialFraction * Arrays.stream(loadsByPart.get(index)).max().orElseThrow());
+        }
+        return highestLoad;
+    }
+
+    /** Returns, for each shard, the mean load of the shards of its task. */
+    private double[] shareLoads(List<double[]> loadsByPart) {
+        int shardCount = tasksByShard.size();
+        double[] taskLoads = new double[Collections.max(tasksByShard) + 1];
+        int[] shardCounts = new int[taskLoads.length];
+        for (int shard = 0; shard < shardCount; shard++) {
+            shardCounts[tasksByShard.get(shard)]++;
+            for (double[] loads : loadsByPart) {
+                taskLoads[tasksByShard.get(shard)] += loads[shard];
+            }
+        }
+        return tasksByShard.stream()
+                .mapToDouble(task -> evenNanos / shardCount + taskLoads[task] / shardCounts[task])
+                .toArray();
     }
 
     /** Returns the load from slices for each task, which raises the lowest {@code ownerLoads} to a common value. */

@@ -14,11 +14,13 @@ import io.bullpen.planner.cost.CostModel;
 import io.bullpen.planner.cost.StreamStatistics;
 import io.bullpen.planner.normalization.StreamProperties;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ public record PlanCosts(
      * The operators that receive source rows by {@code routing}, which reads only source columns.
      *
      * @param unsplitNanos their cost for a row of a key that is not split
+     * @param serialNanos the largest part of {@code unsplitNanos} that a shard cannot divide among threads
      * @param slicedNanos the cost of a split key's row for the task of its slice; 0 if no key can be split
      * @param filterNanos the part of {@code slicedNanos} that is filters and joins; 0 if no pane needs them for all rows in the first stage
      * @param ownerNanos the cost of that row for the owner of its key
@@ -43,6 +46,7 @@ public record PlanCosts(
     record RoutingCosts(
             Routing routing,
             double unsplitNanos,
+            double serialNanos,
             double slicedNanos,
             double filterNanos,
             double ownerNanos,
@@ -68,6 +72,7 @@ public record PlanCosts(
         unsplit.ownerNanos.forEach((routing, nanos) -> routings.add(new RoutingCosts(
                 routing,
                 nanos,
+                Collections.max(Objects.requireNonNull(unsplit.unitNanos.get(routing)).values()),
                 split.slicedNanos.getOrDefault(routing, 0.0),
                 split.paneRoutings.contains(routing) ? split.filterNanos.getOrDefault(routing, 0.0) : 0,
                 split.ownerNanos.getOrDefault(routing, 0.0),
@@ -101,6 +106,10 @@ public record PlanCosts(
         private final CostModel model;
         private final Map<String, List<PhysicalNode>> consumersByNodeId;
         private final Map<Routing, Double> ownerNanos = new LinkedHashMap<>();
+
+        /** The costs of the operators that must share a work item, by an ID of theirs. */
+        private final Map<Routing, Map<String, Double>> unitNanos = new HashMap<>();
+
         private final Map<Routing, Double> slicedNanos = new HashMap<>();
         private final Map<Routing, Double> filterNanos = new HashMap<>();
         private final Set<Routing> paneRoutings = new HashSet<>();
@@ -124,11 +133,16 @@ public record PlanCosts(
                 getConsumers(node).forEach(this::addReaderNode);
             } else if (rowNanos > 0) {
                 readerNanos += model.estimateTotalNanos(node) - rowNanos;
-                addRoutedNode(node, StreamProperties.ofSource(table).routing(), /* inputSliced= */ false);
+                addRoutedNode(node, StreamProperties.ofSource(table).routing(), /* inputSliced= */ false, null);
             }
         }
 
-        private void addRoutedNode(PhysicalNode node, @Nullable Routing inputRouting, boolean inputSliced) {
+        /** {@code inputUnit} is null after an exchange and its filters, which each work item can repeat. */
+        private void addRoutedNode(
+                PhysicalNode node, @Nullable Routing inputRouting, boolean inputSliced, @Nullable String inputUnit) {
+            boolean repeatable = node.operator() instanceof PhysicalOperator.Exchange
+                    || (inputUnit == null && node.operator() instanceof PhysicalOperator.RowWise);
+            String unit = inputUnit == null || repeatable ? node.id() : inputUnit;
             Routing routing = inputRouting;
             boolean sliced = inputSliced;
             if (node.operator() instanceof PhysicalOperator.Exchange exchange) {
@@ -139,6 +153,7 @@ public record PlanCosts(
             }
             if (routing != null && routing.keys().stream().allMatch(this::isSourceColumn)) {
                 (sliced ? slicedNanos : ownerNanos).merge(routing, model.estimateSourceRowNanos(node), Double::sum);
+                unitNanos.computeIfAbsent(routing, _ -> new HashMap<>()).merge(unit, model.estimateSourceRowNanos(node), Double::sum);
                 if (sliced && node.operator() instanceof PhysicalOperator.RowWise) {
                     filterNanos.merge(routing, model.estimateSourceRowNanos(node), Double::sum);
                 } else if (sliced && node.operator() instanceof PhysicalOperator.PaneAggregate) {
@@ -147,7 +162,7 @@ public record PlanCosts(
                 boundaryNanos.merge(routing, sliced ? model.estimateSliceNanos(node, routing) : 0, Double::sum);
             }
             for (PhysicalNode consumer : getConsumers(node)) {
-                addRoutedNode(consumer, routing, sliced);
+                addRoutedNode(consumer, routing, sliced, repeatable ? null : unit);
             }
         }
 

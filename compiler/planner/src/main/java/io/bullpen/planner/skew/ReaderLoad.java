@@ -43,6 +43,11 @@ final class ReaderLoad implements SplittableLoad {
     }
 
     @Override
+    public double getSerialFraction() {
+        return 1;
+    }
+
+    @Override
     public boolean hasVanishedKey() {
         return false;
     }

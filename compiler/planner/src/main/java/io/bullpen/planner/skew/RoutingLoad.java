@@ -110,6 +110,11 @@ final class RoutingLoad implements SplittableLoad {
     }
 
     @Override
+    public double getSerialFraction() {
+        return costs.unsplitNanos() == 0 ? 1 : costs.serialNanos() / costs.unsplitNanos();
+    }
+
+    @Override
     public boolean hasVanishedKey() {
         return currentSplit != null
                 && currentSplit.keys().stream()

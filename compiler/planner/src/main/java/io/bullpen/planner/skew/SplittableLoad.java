@@ -4,12 +4,15 @@ import io.bullpen.plan.physical.KeySplit;
 import java.util.List;
 import java.util.Optional;
 
-/** A part of a plan whose cost one {@link KeySplit} can redistribute. A load is in nanoseconds per event, by task index. */
+/** A part of a plan whose cost one {@link KeySplit} can redistribute. A load is in nanoseconds per event, by shard. */
 interface SplittableLoad {
     /** Returns no split, and then ever wider ones. */
     List<Optional<KeySplit>> listCandidates();
 
     Optional<KeySplit> findCurrentSplit();
+
+    /** Returns the fraction of a shard's load that one thread must bear without a split. With one, it bears all. */
+    double getSerialFraction();
 
     /** Returns true if the current split reserves tasks for a key that is no longer frequent, so that they stay idle. */
     boolean hasVanishedKey();

@@ -32,6 +32,7 @@ class KeySplitChooserTest {
     private final Random random = new Random(1);
     private PlanCosts costs;
     private double firstPartitionExcess;
+    private int shardsPerTask = 1;
 
     @BeforeEach
     void planFramesBySymbol() throws IOException {
@@ -79,6 +80,15 @@ class KeySplitChooserTest {
         assertThat(chooseSplits(4, "A", 0.08, current)).isSameAs(current);
         assertThat(chooseSplits(4, "A", 0.08, List.of())).isEmpty();
         assertThat(chooseSplits(2, "A", 0.02, current)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 4, 0.3, false", "16, 16, 0.08, false", "16, 16, 0.9, true", "64, 4, 0.08, true"})
+    void splitsOnlyAKeyThatTheThreadsOfItsTaskCannotDivideByQuery(
+            int shardCount, int threadCount, double hotShare, boolean expectedSplit) {
+        shardsPerTask = threadCount;
+
+        assertThat(!chooseSplits(shardCount, "A", hotShare, List.of()).isEmpty()).isEqualTo(expectedSplit);
     }
 
     @Test
@@ -158,7 +168,7 @@ class KeySplitChooserTest {
                 .forEach(partition ->
                         partitionShares.merge(partition, (1 - firstPartitionExcess) / taskCount, Double::sum));
         return KeySplitChooser.chooseSplits(
-                costs, new EqualColumns(rowCount, shares, partitionShares), taskCount, partition -> partition, current);
+                costs, new EqualColumns(rowCount, shares, partitionShares), IntStream.range(0, taskCount).mapToObj(shard -> shard / shardsPerTask).toList(), partition -> partition, current);
     }
 
     /** Rows that have one value in all their columns. */

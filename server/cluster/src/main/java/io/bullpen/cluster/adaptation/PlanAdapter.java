@@ -14,6 +14,7 @@ import io.bullpen.planner.skew.KeySplitChooser;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,7 +73,7 @@ public record PlanAdapter(
                         .map(costs -> KeySplitChooser.chooseSplits(
                                 costs,
                                 rows,
-                                shardCount,
+                                IntStream.range(0, shardCount).mapToObj(generation.createShardMap()::getTask).toList(),
                                 partition -> stream.getReaderShard(partition, shardCount),
                                 current)))
                 .orElse(current);

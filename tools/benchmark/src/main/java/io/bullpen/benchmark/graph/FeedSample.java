@@ -63,7 +63,7 @@ record FeedSample(int taskCount, SampleWindow window, StreamStatistics statistic
     }
 
     /** Returns the choices on which the coordinator would settle for {@code queries}. */
-    PlanChoices reviseChoices(List<StandingQuery> queries, Set<Integer> revisableIds) {
+    PlanChoices reviseChoices(List<StandingQuery> queries, Set<Integer> revisableIds, int workerCount) {
         PlanChoices choices = PlanChoices.NONE;
         Optional<PlanChoices> revised = Optional.of(choices);
         while (revised.isPresent()) {
@@ -73,7 +73,7 @@ record FeedSample(int taskCount, SampleWindow window, StreamStatistics statistic
         }
         PlanCosts costs = PlanCosts.estimateCosts(new PlanningContext(window.getTable(), queries, choices, statistics));
         return choices.withKeySplits(KeySplitChooser.chooseSplits(
-                costs, window, taskCount, partition -> GraphTasks.getReaderTask(partition, taskCount), List.of()));
+                costs, window, IntStream.range(0, taskCount).mapToObj(shard -> shard % workerCount).toList(), partition -> GraphTasks.getReaderTask(partition, taskCount), List.of()));
     }
 
     private static void decodeMillisecond(MemoryFeed feed, DecodedRows rows) {

@@ -92,7 +92,7 @@ public final class GraphBenchmark {
                         ? StreamStatistics.createAssumed(sample.statistics().taskCount())
                         : sample.statistics(),
                 id -> toTimeNanos((long) (id % settings.startTimeCount()) * settings.stepMillis()));
-        PlanChoices revised = sample.reviseChoices(workload.queries(), workload.revisableIds());
+        PlanChoices revised = sample.reviseChoices(workload.queries(), workload.revisableIds(), settings.workerCount());
         PlanChoices choices = settings.splitsKeys() ? revised : revised.withKeySplits(List.of());
         printPlanSummary(out, workload.buildPlan(Long.MAX_VALUE, choices));
         try (GraphTasks tasks = new GraphTasks(workload, choices, settings, toTimeNanos(0))) {

@@ -89,7 +89,7 @@ public final class FragmentPlan {
     public List<String> listFragmentIds() {
         return Stream.of(
                         Stream.of(SOURCE),
-                        readerIdsByChannel.keySet().stream().map(this::nameSorter),
+                        readerIdsByChannel.entrySet().stream().filter(channel -> channel.getValue().size() > 1).map(channel -> nameSorter(channel.getKey())),
                         nodes.stream().map(node -> getFragmentId(node.id())))
                 .flatMap(Function.identity())
                 .distinct()
