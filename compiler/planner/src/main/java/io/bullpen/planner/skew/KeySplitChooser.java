@@ -115,7 +115,8 @@ public final class KeySplitChooser {
         double[] sliceLoads = distributeSlices(shareLoads(loadsByPart), splits);
         double totalLoad = Arrays.stream(sliceLoads).sum();
         for (int index = 0; totalLoad > 0 && index < parts.size(); index++) {
-            double fraction = splits.get(index).map(parts.get(index)::sumSliceLoads).orElse(0.0) / totalLoad;
+            double fraction =
+                    splits.get(index).map(parts.get(index)::sumSliceLoads).orElse(0.0) / totalLoad;
             double[] loads = loadsByPart.get(index);
             Arrays.setAll(loads, shard -> loads[shard] + fraction * sliceLoads[shard]);
         }
@@ -146,8 +147,11 @@ public final class KeySplitChooser {
     private double findHighestLoad(List<double[]> loadsByPart, List<Optional<KeySplit>> splits) {
         double highestLoad = Arrays.stream(shareLoads(loadsByPart)).max().orElseThrow();
         for (int index = 0; index < parts.size(); index++) {
-            double serialFraction = splits.get(index).isPresent() ? 1 : parts.get(index).getSerialFraction();
-            highestLoad = Math.max(highestLoad, serialFraction * Arrays.stream(loadsByPart.get(index)).max().orElseThrow());
+            double serialFraction =
+                    splits.get(index).isPresent() ? 1 : parts.get(index).getSerialFraction();
+            highestLoad = Math.max(
+                    highestLoad,
+                    serialFraction * Arrays.stream(loadsByPart.get(index)).max().orElseThrow());
         }
         return highestLoad;
     }

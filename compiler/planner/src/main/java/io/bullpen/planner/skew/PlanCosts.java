@@ -72,7 +72,8 @@ public record PlanCosts(
         unsplit.ownerNanos.forEach((routing, nanos) -> routings.add(new RoutingCosts(
                 routing,
                 nanos,
-                Collections.max(Objects.requireNonNull(unsplit.unitNanos.get(routing)).values()),
+                Collections.max(
+                        Objects.requireNonNull(unsplit.unitNanos.get(routing)).values()),
                 split.slicedNanos.getOrDefault(routing, 0.0),
                 split.paneRoutings.contains(routing) ? split.filterNanos.getOrDefault(routing, 0.0) : 0,
                 split.ownerNanos.getOrDefault(routing, 0.0),
@@ -153,7 +154,9 @@ public record PlanCosts(
             }
             if (routing != null && routing.keys().stream().allMatch(this::isSourceColumn)) {
                 (sliced ? slicedNanos : ownerNanos).merge(routing, model.estimateSourceRowNanos(node), Double::sum);
-                unitNanos.computeIfAbsent(routing, _ -> new HashMap<>()).merge(unit, model.estimateSourceRowNanos(node), Double::sum);
+                unitNanos
+                        .computeIfAbsent(routing, _ -> new HashMap<>())
+                        .merge(unit, model.estimateSourceRowNanos(node), Double::sum);
                 if (sliced && node.operator() instanceof PhysicalOperator.RowWise) {
                     filterNanos.merge(routing, model.estimateSourceRowNanos(node), Double::sum);
                 } else if (sliced && node.operator() instanceof PhysicalOperator.PaneAggregate) {

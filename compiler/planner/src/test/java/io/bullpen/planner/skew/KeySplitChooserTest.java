@@ -88,7 +88,8 @@ class KeySplitChooserTest {
             int shardCount, int threadCount, double hotShare, boolean expectedSplit) {
         shardsPerTask = threadCount;
 
-        assertThat(!chooseSplits(shardCount, "A", hotShare, List.of()).isEmpty()).isEqualTo(expectedSplit);
+        assertThat(!chooseSplits(shardCount, "A", hotShare, List.of()).isEmpty())
+                .isEqualTo(expectedSplit);
     }
 
     @Test
@@ -168,7 +169,13 @@ class KeySplitChooserTest {
                 .forEach(partition ->
                         partitionShares.merge(partition, (1 - firstPartitionExcess) / taskCount, Double::sum));
         return KeySplitChooser.chooseSplits(
-                costs, new EqualColumns(rowCount, shares, partitionShares), IntStream.range(0, taskCount).mapToObj(shard -> shard / shardsPerTask).toList(), partition -> partition, current);
+                costs,
+                new EqualColumns(rowCount, shares, partitionShares),
+                IntStream.range(0, taskCount)
+                        .mapToObj(shard -> shard / shardsPerTask)
+                        .toList(),
+                partition -> partition,
+                current);
     }
 
     /** Rows that have one value in all their columns. */

@@ -58,7 +58,10 @@ final class ExchangeBuilder {
         ExchangeSender sender = sendersByInput.computeIfAbsent(
                 input,
                 _ -> new ExchangeSender(
-                        input.getScope(), context.location().taskCount(), context.strings(), context.getThreadShareBytes()));
+                        input.getScope(),
+                        context.location().taskCount(),
+                        context.strings(),
+                        context.getThreadShareBytes()));
         int index = channelIndexes.getAsInt();
         List<Integer> queryIds = new ArrayList<>();
         Stage sendingStage = ends.sender.getStages().getStage(input.getStageIndex());

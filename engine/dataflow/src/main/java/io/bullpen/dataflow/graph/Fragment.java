@@ -32,6 +32,7 @@ final class Fragment {
     private final LongSupplier nanoClock;
     private final FragmentGauges gauges = new FragmentGauges();
     private final StageList stages;
+    private final Supplier<Long> stateGauge;
     private final OutputCollector outputs;
     private final OutputSharing outputSharing = new OutputSharing();
     private final OperatorTimer timer = new OperatorTimer();
@@ -52,6 +53,7 @@ final class Fragment {
         queue = new SerialQueue(parentQueue);
         nanoClock = context.nanoClock();
         stages = new StageList(context.location(), channelIndexes);
+        stateGauge = gauges.addGauge(0L, stages::measureStateBytes);
         outputs = new OutputCollector(context.pages());
     }
 
@@ -81,6 +83,10 @@ final class Fragment {
 
     FragmentGauges getGauges() {
         return gauges;
+    }
+
+    long measureStateBytes() {
+        return stateGauge.get();
     }
 
     long takeWork() {
@@ -154,7 +160,8 @@ final class Fragment {
                 gauges.runExclusively(() -> tryFinishStep(beginning))
                         .ifPresentOrElse(
                                 output::complete,
-                                // No other stage may use the buffers before this one has finished, so it has the lowest rank.
+                                // No other stage may use the buffers before this one has finished, so it has the lowest
+                                // rank.
                                 () -> queue.executeItem(Long.MIN_VALUE, () -> runPart(() -> {})));
             } catch (RuntimeException | Error failure) {
                 output.completeExceptionally(failure);

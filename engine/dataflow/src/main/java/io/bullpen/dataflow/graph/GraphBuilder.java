@@ -77,7 +77,8 @@ final class GraphBuilder {
         location = context.location();
         divisions = previous == null ? new DivisionChooser() : previous.divisions();
         serial = StatefulNode.hasSnapshotNodes(originalPlan);
-        fragmentPlan = new FragmentPlan(originalPlan, location.taskCount(), serial ? Division.NONE : divisions.beginGraph());
+        fragmentPlan =
+                new FragmentPlan(originalPlan, location.taskCount(), serial ? Division.NONE : divisions.beginGraph());
         plan = fragmentPlan.getPlan();
         profiler = new GraphProfiler(fragmentPlan);
         memory = new GraphMemory(context.pages());
@@ -105,7 +106,17 @@ final class GraphBuilder {
         }
         GraphState state = operators.migrateState();
         previous = null;
-        return new GraphParts(context, fragmentPlan, referenceRows, divisions, scans, fragmentsById, profiler, memory, state, pathsByQuery);
+        return new GraphParts(
+                context,
+                fragmentPlan,
+                referenceRows,
+                divisions,
+                scans,
+                fragmentsById,
+                profiler,
+                memory,
+                state,
+                pathsByQuery);
     }
 
     /** A reattached operator keeps its pool, whose used buffers can refer to the graph that it leaves. */
@@ -117,7 +128,11 @@ final class GraphBuilder {
         pool.getBatchLimit().beginGraph();
         pool.getStringResults().beginGraph(memory.getWorkingSetBytes() / fragmentCount);
         pool.getStringResults().setHardLimit(context.pages().getReservation()::getMaxBytes);
-        Fragment fragment = new Fragment(serial || id.equals(FragmentPlan.SOURCE) ? context.sourceQueue() : context.queue(), pool, context, () -> channelCount++);
+        Fragment fragment = new Fragment(
+                serial || id.equals(FragmentPlan.SOURCE) ? context.sourceQueue() : context.queue(),
+                pool,
+                context,
+                () -> channelCount++);
         if (predecessor != null) {
             fragment.getTimer().inheritResult(predecessor.getTimer());
         }
@@ -127,6 +142,10 @@ final class GraphBuilder {
     /** Returns the fragment that consumes the output of a node. */
     private Fragment getFragment(String nodeId) {
         return Objects.requireNonNull(fragmentsById.get(fragmentPlan.getFragmentId(nodeId)));
+    }
+
+    private Fragment getSorter(PhysicalNode exchange) {
+        return Objects.requireNonNull(fragmentsById.get(fragmentPlan.getSorterId(exchange.id())));
     }
 
     private NodeOutput getInput(PhysicalNode node) {
@@ -171,7 +190,10 @@ final class GraphBuilder {
         OperatorGuard guard = new OperatorGuard(queries.listQueryIds(node), fragment.getTimer());
         fragment.getStages().setGuard(guard);
         // The sender of an exchange counts for the node whose rows it sends.
-        fragment.getTimer().assignCounter(guard.queryIds(), node.operator() instanceof PhysicalOperator.Exchange ? node.getOnlyInputId() : node.id());
+        fragment.getTimer()
+                .assignCounter(
+                        guard.queryIds(),
+                        node.operator() instanceof PhysicalOperator.Exchange ? node.getOnlyInputId() : node.id());
         guard.runAction(() -> addNode(node, fragment, guard));
     }
 
@@ -215,7 +237,7 @@ final class GraphBuilder {
         NodeOutput output = input.deriveOutput(node.operator());
         Operator operator = operators.createOperator(node, fragment, input, output.getScope());
         fragment.getStages().addOperator(input, operator, output);
-        addOutput(node, output, operator::getRetainedBytes, path.appendOperator(operator));
+        addOutput(node, output, operator::getRetainedBytes, path.appendOperator(operator, fragment.getGauges()));
         if (!(operator instanceof StatefulNode)) {
             fragment.addUnmanagedOperator(operator);
         }
@@ -230,11 +252,12 @@ final class GraphBuilder {
     private void addExchange(PhysicalNode node, Fragment sender, NodeOutput input, QueryPath path) {
         Fragment receiver = getFragment(node.id());
         NodeOutput output = input.deriveOutput(node.operator(), receiver.getPool());
-        Fragment sorter = Objects.requireNonNull(fragmentsById.get(fragmentPlan.getSorterId(node.id())));
-        ExchangeOperator exchange = operators.createExchange(node, input, new ExchangeBuilder.Ends(sender, sorter, receiver), output.getScope());
+        Fragment sorter = getSorter(node);
+        ExchangeOperator exchange = operators.createExchange(
+                node, input, new ExchangeBuilder.Ends(sender, sorter, receiver), output.getScope());
         sender.getStages().addOperator(input, exchange, output);
         sender.addUnmanagedOperator(exchange);
-        addOutput(node, output, exchange::getReceiverBytes, path.appendOperator(exchange));
+        addOutput(node, output, exchange::getReceiverBytes, path.appendOperator(exchange, receiver.getGauges()));
         if (exchange.hasSlices() && overInputs.isOverInput(node)) {
             receiver.getStages().setGuard(new OperatorGuard(queries.listQueryIds(node), receiver.getTimer()));
             var boundaryStages =
@@ -292,7 +315,11 @@ final class GraphBuilder {
     }
 
     private void addOutput(PhysicalNode node, NodeOutput output, LongSupplier retainedBytes, QueryPath path) {
-        profiler.addNode(node, output, retainedBytes);
+        FragmentGauges gauges = (node.operator() instanceof PhysicalOperator.Exchange
+                        ? getSorter(node)
+                        : getFragment(node.id()))
+                .getGauges();
+        profiler.addNode(node, output, () -> gauges.runExclusively(retainedBytes::getAsLong));
         outputsByNodeId.put(node.id(), output);
         pathsByNodeId.put(node.id(), path);
     }

@@ -61,7 +61,8 @@ final class OperatorFactory {
             case PhysicalOperator.RowNumber numbering -> new RowNumberOperator(numbering, scope, downstream);
             case PhysicalOperator.PaneAggregate pane ->
                 new PaneAggregateOperator(pane, shareKeyTable(input, pane.keys()), scope, downstream);
-            case PhysicalOperator.Exchange _ -> createExchange(node, input, new ExchangeBuilder.Ends(fragment, fragment, fragment), downstream);
+            case PhysicalOperator.Exchange _ ->
+                createExchange(node, input, new ExchangeBuilder.Ends(fragment, fragment, fragment), downstream);
             case PhysicalOperator.Stateful stateful ->
                 addStatefulNode(node.id(), stateful, fragment, input, downstream);
             case PhysicalOperator.Scan _, PhysicalOperator.Union _, PhysicalOperator.Output _ ->

@@ -50,8 +50,12 @@ public final class OperatorGraph implements TaskGraph {
                 .mapToInt(fragment -> fragment.getStages().getIndexLimit())
                 .max()
                 .orElseThrow();
-        long maxCacheBytes = parts.context().getThreadShareBytes() / CACHE_DIVISOR / parts.getFragments().size();
-        bufferGauges = parts.getFragments().stream().map(fragment -> fragment.addBufferGauge(maxCacheBytes)).toList();
+        long maxCacheBytes = parts.context().getThreadShareBytes()
+                / CACHE_DIVISOR
+                / parts.getFragments().size();
+        bufferGauges = parts.getFragments().stream()
+                .map(fragment -> fragment.addBufferGauge(maxCacheBytes))
+                .toList();
     }
 
     /** Returns a graph with empty state and no memory limit. */
@@ -182,7 +186,9 @@ public final class OperatorGraph implements TaskGraph {
             workByFragment.put(id, fragment.takeWork());
             nanosByNodeId.putAll(fragment.getTimer().computeNanosByNode());
         });
-        return !StatefulNode.hasSnapshotNodes(parts.plan().getOriginalPlan()) && parts.divisions().reviseDivision(parts.plan(), workByFragment, threadWork, threadCount, nanosByNodeId)
+        return !StatefulNode.hasSnapshotNodes(parts.plan().getOriginalPlan())
+                && parts.divisions()
+                        .reviseDivision(parts.plan(), workByFragment, threadWork, threadCount, nanosByNodeId)
                 && !parts.plan().hasSlices();
     }
 
@@ -198,22 +204,25 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public long getRetainedBytes() {
-        return parts.state().statefulNodes().values().stream()
-                .mapToLong(StatefulNode::getRetainedBytes)
+        return parts.getFragments().stream()
+                .mapToLong(Fragment::measureStateBytes)
                 .sum();
     }
 
     @Override
     public void reconcileMemory() {
         GraphContext context = parts.context();
-        long stringBytes = context.strings().getRetainedBytes() / context.location().countLocalTasks();
-        parts.memory().reserveBuffers(stringBytes + bufferGauges.stream().mapToLong(Supplier::get).sum());
+        long stringBytes =
+                context.strings().getRetainedBytes() / context.location().countLocalTasks();
+        parts.memory()
+                .reserveBuffers(stringBytes
+                        + bufferGauges.stream().mapToLong(Supplier::get).sum());
     }
 
     @Override
     public Map<Integer, QueryUsage> measureQueries() {
-        Map<StatefulNode, Long> queryCounts = parts.pathsByQuery().values().stream()
-                .flatMap(path -> path.statefulNodes().stream())
+        Map<StateUse, Long> queryCounts = parts.pathsByQuery().values().stream()
+                .flatMap(path -> path.states().stream())
                 .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
         Map<Integer, QueryUsage> usage = new TreeMap<>();
         parts.pathsByQuery().forEach((queryId, path) -> usage.put(queryId, path.measureUsage(queryCounts)));
@@ -261,7 +270,7 @@ public final class OperatorGraph implements TaskGraph {
 
     /** Returns the nodes in the order in which the query's rows pass them. */
     private List<StatefulNode> listStatefulNodes(int queryId) {
-        return Objects.requireNonNull(parts.pathsByQuery().get(queryId)).statefulNodes();
+        return Objects.requireNonNull(parts.pathsByQuery().get(queryId)).listStatefulNodes();
     }
 
     /** {@code input} passes the step's rows to the stage of one fragment. */
@@ -270,8 +279,7 @@ public final class OperatorGraph implements TaskGraph {
         for (Fragment fragment : parts.getFragments()) {
             Stage stage = fragment.getStages().findStage(stageIndex);
             if (stage != null) {
-                outputs.add(fragment.startStage(
-                        stage, step, () -> input.accept(stage), timingClock));
+                outputs.add(fragment.startStage(stage, step, () -> input.accept(stage), timingClock));
             }
         }
         CompletableFuture<StageOutput> united = Futures.collectAll(outputs).thenApply(this::uniteOutputs);

@@ -65,7 +65,8 @@ final class OperatorTimer {
     /** Any thread may call it, and may miss the latest time. */
     Map<String, Long> computeNanosByNode() {
         Map<String, Long> nanosByNodeId = new HashMap<>();
-        countersByNodeId.forEach((nodeId, counters) -> nanosByNodeId.put(nodeId, counters.stream().mapToLong(counter -> counter.nanos).sum()));
+        countersByNodeId.forEach((nodeId, counters) -> nanosByNodeId.put(
+                nodeId, counters.stream().mapToLong(counter -> counter.nanos).sum()));
         return nanosByNodeId;
     }
 

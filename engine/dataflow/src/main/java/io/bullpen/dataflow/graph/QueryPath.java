@@ -3,64 +3,69 @@ package io.bullpen.dataflow.graph;
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.runtime.Operator;
+import io.bullpen.runtime.stateless.DroppedRows;
 import io.bullpen.runtime.stateless.FilterOperator;
 import io.bullpen.runtime.stateless.InnerJoinFilter;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operators between the scans and a plan node that have state or drop rows, and the last exchange. */
 record QueryPath(
-        List<StatefulNode> statefulNodes,
-        List<InnerJoinFilter> joins,
+        List<StateUse> states,
+        List<Supplier<DroppedRows>> joins,
         @Nullable ExchangeOperator lastExchange) {
     static final QueryPath EMPTY = new QueryPath(List.of(), List.of(), null);
 
     QueryPath uniteWith(QueryPath other) {
         return new QueryPath(
-                Stream.concat(statefulNodes.stream(), other.statefulNodes.stream())
-                        .distinct()
-                        .toList(),
+                Stream.concat(states.stream(), other.states.stream()).distinct().toList(),
                 Stream.concat(joins.stream(), other.joins.stream()).distinct().toList(),
                 null);
     }
 
-    QueryPath appendOperator(Operator operator) {
+    /** {@code gauges} are those of the fragment in which {@code operator} runs. */
+    QueryPath appendOperator(Operator operator, FragmentGauges gauges) {
+        InnerJoinFilter join = operator instanceof FilterOperator filter ? filter.findInnerJoin() : null;
+        if (join != null) {
+            Supplier<DroppedRows> dropped = gauges.addGauge(join.sampleDroppedRows(), join::sampleDroppedRows);
+            return new QueryPath(
+                    states, Stream.concat(joins.stream(), Stream.of(dropped)).toList(), lastExchange);
+        }
         return switch (operator) {
-            case StatefulNode stateful ->
-                new QueryPath(
-                        Stream.concat(statefulNodes.stream(), Stream.of(stateful))
-                                .toList(),
-                        joins,
-                        lastExchange);
-            case FilterOperator filter ->
-                new QueryPath(
-                        statefulNodes,
-                        Stream.concat(joins.stream(), Stream.ofNullable(filter.findInnerJoin()))
-                                .toList(),
-                        lastExchange);
-            case ExchangeOperator exchange -> new QueryPath(statefulNodes, joins, exchange);
+            case StatefulNode stateful -> appendState(StateUse.of(stateful, () -> 1, gauges));
+            case ExchangeOperator exchange -> new QueryPath(states, joins, exchange);
             default -> this;
         };
     }
 
-    TaskGraph.QueryUsage measureUsage(Map<StatefulNode, Long> queryCounts) {
+    QueryPath appendState(StateUse state) {
+        return new QueryPath(Stream.concat(states.stream(), Stream.of(state)).toList(), joins, lastExchange);
+    }
+
+    /** Returns the nodes in the order in which the rows pass them. */
+    List<StatefulNode> listStatefulNodes() {
+        return states.stream().map(StateUse::node).distinct().toList();
+    }
+
+    TaskGraph.QueryUsage measureUsage(Map<StateUse, Long> queryCounts) {
         long stateBytes = 0;
         long stateShareBytes = 0;
         long pinnedShareBytes = 0;
-        for (StatefulNode operator : statefulNodes) {
-            long operatorBytes = operator.getRetainedBytes();
-            stateBytes += operatorBytes;
-            stateShareBytes += operatorBytes / queryCounts.getOrDefault(operator, 1L);
-            pinnedShareBytes += operator.getPinnedBytes() / queryCounts.getOrDefault(operator, 1L);
+        for (StateUse state : states) {
+            StateUse.Sizes sizes = state.sizes().get();
+            stateBytes += sizes.retainedBytes();
+            stateShareBytes += sizes.retainedBytes() / queryCounts.getOrDefault(state, 1L);
+            pinnedShareBytes += sizes.pinnedBytes() / queryCounts.getOrDefault(state, 1L);
         }
         return new TaskGraph.QueryUsage(
                 stateBytes,
                 stateShareBytes,
                 pinnedShareBytes,
                 joins.stream()
-                        .map(InnerJoinFilter::sampleDroppedRows)
+                        .map(Supplier::get)
                         .filter(dropped -> dropped.rowCount() > 0)
                         .toList());
     }

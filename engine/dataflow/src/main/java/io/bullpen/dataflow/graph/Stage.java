@@ -127,6 +127,10 @@ final class Stage {
         statefulNodes.add(node);
     }
 
+    long measureStateBytes() {
+        return statefulNodes.stream().mapToLong(StatefulNode::getRetainedBytes).sum();
+    }
+
     PageList writeState(int chainLength, PageStore store) {
         return StateFileWriter.writeCheckpoint(statefulNodes, chainLength, store);
     }

@@ -30,6 +30,12 @@ final class StageList {
         return stagesByIndex.isEmpty() ? 0 : stagesByIndex.lastKey() + 1;
     }
 
+    long measureStateBytes() {
+        return stagesByIndex.values().stream()
+                .mapToLong(Stage::measureStateBytes)
+                .sum();
+    }
+
     @Nullable
     Stage findStage(int index) {
         return stagesByIndex.get(index);

@@ -85,7 +85,8 @@ public final class GraphSwitcher {
     /** Returns true if {@link #rebuildGraph} should follow the next cut. {@code computedRowCount} is the total of the task. */
     boolean reviseDivision(long computedRowCount) {
         // A task has a shard for each thread that it is meant to use.
-        int threadCount = Math.min(context.queue().getParallelism(), context.location().countLocalTasks());
+        int threadCount =
+                Math.min(context.queue().getParallelism(), context.location().countLocalTasks());
         long newWork = context.queue().getBusyNanos() + computedRowCount - revisedWork;
         revisedWork += newWork;
         return threadCount > 1 && findGraph().orElseThrow().reviseDivision(newWork / threadCount, threadCount);

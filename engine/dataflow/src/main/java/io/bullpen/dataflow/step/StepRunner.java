@@ -160,7 +160,9 @@ public final class StepRunner {
         TaskGraph graph = getGraph();
         graph.setTimingClock(step.getAnnouncement().step() % STEPS_PER_TIMED_STEP == 0 ? scope : null);
         int stage = step.countStartedStages();
-        if (stage == 0 && step.getInterval().cut() && graphs.reviseDivision(counters.getValue(TaskMetric.COMPUTED_ROWS))) {
+        if (stage == 0
+                && step.getInterval().cut()
+                && graphs.reviseDivision(counters.getValue(TaskMetric.COMPUTED_ROWS))) {
             step.requestRebuild();
         }
         List<StageMessage> inputs = step.takeStageInputs();

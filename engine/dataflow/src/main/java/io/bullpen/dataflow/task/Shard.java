@@ -87,7 +87,12 @@ final class Shard {
                 .toList());
         var links = new ShardLinks(task.links(), assignment.shard(), settings.maxSingleRowTasks());
         var context = new GraphContext(
-                links.getLocation(), pages, task.strings(), WorkQueue.ofExecutor(scope), fragmentQueue, scope::getElapsedNanos);
+                links.getLocation(),
+                pages,
+                task.strings(),
+                WorkQueue.ofExecutor(scope),
+                fragmentQueue,
+                scope::getElapsedNanos);
         var graphs = new GraphSwitcher(assignment, context, host.getPlanCache(), scope, store, readers);
         var router = new OutputRouter(
                 assignment.shard(),

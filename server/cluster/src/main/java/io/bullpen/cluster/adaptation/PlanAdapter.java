@@ -73,7 +73,9 @@ public record PlanAdapter(
                         .map(costs -> KeySplitChooser.chooseSplits(
                                 costs,
                                 rows,
-                                IntStream.range(0, shardCount).mapToObj(generation.createShardMap()::getTask).toList(),
+                                IntStream.range(0, shardCount)
+                                        .mapToObj(generation.createShardMap()::getTask)
+                                        .toList(),
                                 partition -> stream.getReaderShard(partition, shardCount),
                                 current)))
                 .orElse(current);

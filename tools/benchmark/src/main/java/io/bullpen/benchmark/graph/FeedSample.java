@@ -73,7 +73,13 @@ record FeedSample(int taskCount, SampleWindow window, StreamStatistics statistic
         }
         PlanCosts costs = PlanCosts.estimateCosts(new PlanningContext(window.getTable(), queries, choices, statistics));
         return choices.withKeySplits(KeySplitChooser.chooseSplits(
-                costs, window, IntStream.range(0, taskCount).mapToObj(shard -> shard % workerCount).toList(), partition -> GraphTasks.getReaderTask(partition, taskCount), List.of()));
+                costs,
+                window,
+                IntStream.range(0, taskCount)
+                        .mapToObj(shard -> shard % workerCount)
+                        .toList(),
+                partition -> GraphTasks.getReaderTask(partition, taskCount),
+                List.of()));
     }
 
     private static void decodeMillisecond(MemoryFeed feed, DecodedRows rows) {

@@ -127,7 +127,9 @@ final class GraphTasks implements AutoCloseable {
         totals.addElapsedTime(System.nanoTime() - startNanos);
         for (int index = 0; index < outputs.size(); index++) {
             totals.addStage(index % stageCount, outputs.get(index));
-            work += outputs.get(index).stream().mapToLong(output -> output.busyNanos() + output.computedRowCount()).sum();
+            work += outputs.get(index).stream()
+                    .mapToLong(output -> output.busyNanos() + output.computedRowCount())
+                    .sum();
         }
         stepCount += pendingSteps.size();
         pendingSteps.clear();
@@ -187,18 +189,19 @@ final class GraphTasks implements AutoCloseable {
         List<DecodedRows> sources = sourcesByStep.get(stepIndex);
         Scheduler clock = (stepCount + stepIndex) % StepRunner.STEPS_PER_TIMED_STEP == 0 ? driver : null;
         return sent -> {
- graphs.forEach(graph -> graph.setTimingClock(clock));
- return IntStream.range(0, graphs.size())
-                .mapToObj(shard -> stage == 0
-                        ? graphs.get(shard).startSourceStage(step, () -> List.of(sources.get(shard)))
-                        : graphs.get(shard)
-                                .startStage(
-                                        stage,
-                                        step,
-                                        sent.stream()
-                                                .map(sender -> sender.messages().get(shard))
-                                                .toList()))
-                .toList();
+            graphs.forEach(graph -> graph.setTimingClock(clock));
+            return IntStream.range(0, graphs.size())
+                    .mapToObj(shard -> stage == 0
+                            ? graphs.get(shard).startSourceStage(step, () -> List.of(sources.get(shard)))
+                            : graphs.get(shard)
+                                    .startStage(
+                                            stage,
+                                            step,
+                                            sent.stream()
+                                                    .map(sender ->
+                                                            sender.messages().get(shard))
+                                                    .toList()))
+                    .toList();
         };
     }
 

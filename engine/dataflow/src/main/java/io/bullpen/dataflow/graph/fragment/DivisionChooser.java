@@ -65,9 +65,13 @@ public final class DivisionChooser {
             Set<String> fragmentIds = listFragmentIds(plan, nodes);
             double load = fragmentIds.stream().mapToDouble(this::getLoad).sum();
             if (load > (fragmentIds.size() > 1 ? MIN_LOAD_TO_STAY_DIVIDED : MIN_LOAD_TO_DIVIDE)) {
-                double totalWeight = nodes.stream().mapToDouble(node -> getWeight(node, nanosByNodeId)).sum();
+                double totalWeight = nodes.stream()
+                        .mapToDouble(node -> getWeight(node, nanosByNodeId))
+                        .sum();
                 nodes.forEach(node -> loadsByNodeId.merge(
-                        plan.getOriginalId(node.id()), load * getWeight(node, nanosByNodeId) / totalWeight, Double::sum));
+                        plan.getOriginalId(node.id()),
+                        load * getWeight(node, nanosByNodeId) / totalWeight,
+                        Double::sum));
             } else {
                 unitesParts |= fragmentIds.size() > 1;
             }
@@ -110,7 +114,10 @@ public final class DivisionChooser {
         }
         Map<String, Double> highestLoadsByNodeId = new HashMap<>();
         for (List<PhysicalNode> nodes : plan.groupNodes()) {
-            double load = listFragmentIds(plan, nodes).stream().mapToDouble(this::getLoad).max().orElseThrow();
+            double load = listFragmentIds(plan, nodes).stream()
+                    .mapToDouble(this::getLoad)
+                    .max()
+                    .orElseThrow();
             highestLoadsByNodeId.put(plan.getOriginalId(nodes.getFirst().id()), load);
         }
         FragmentPlan candidate = plan.withDivision(revised);
@@ -120,7 +127,8 @@ public final class DivisionChooser {
                 double load = revised.loadsByNodeId().getOrDefault(candidate.getOriginalId(node.id()), 0.0);
                 loadsByPart.merge(candidate.getFragmentId(node.id()), load, Double::sum);
             }
-            double present = highestLoadsByNodeId.getOrDefault(candidate.getOriginalId(nodes.getFirst().id()), 0.0);
+            double present = highestLoadsByNodeId.getOrDefault(
+                    candidate.getOriginalId(nodes.getFirst().id()), 0.0);
             return present > MIN_LOAD_TO_DIVIDE && Collections.max(loadsByPart.values()) < MAX_LOAD_RATIO * present;
         });
     }

@@ -71,7 +71,9 @@ final class FragmentDivider {
 
     List<Integer> listParts(PhysicalNode node) {
         return isCopied(node)
-                ? Objects.requireNonNull(partsByCopiedId.get(node.id())).stream().boxed().toList()
+                ? Objects.requireNonNull(partsByCopiedId.get(node.id())).stream()
+                        .boxed()
+                        .toList()
                 : List.of(getPart(node.id()));
     }
 

@@ -36,19 +36,22 @@ public final class FragmentPlan {
     private final Map<Object, String> channelIdsByKey = new HashMap<>();
 
     /** {@code channelId} is null unless the node is an exchange. */
-    private record Location(String originalId, String fragmentId, @Nullable String channelId) {}
+    private record Location(
+            String originalId, String fragmentId, @Nullable String channelId) {}
 
     public FragmentPlan(PhysicalPlan original, int shardCount, Division division) {
         this.original = original;
         this.shardCount = shardCount;
         undivided = new ChannelFragments(original, shardCount);
-        Map<String, List<PhysicalNode>> consumers = division.equals(Division.NONE) ? Map.of() : original.groupConsumers();
+        Map<String, List<PhysicalNode>> consumers =
+                division.equals(Division.NONE) ? Map.of() : original.groupConsumers();
         original.nodes().stream()
                 .collect(Collectors.groupingBy(node -> undivided.getFragmentId(node.id())))
                 .forEach((id, members) -> {
                     int partCount = division.countParts(members);
                     if (partCount > 1 && isOneStage(members)) {
-                        dividersByFragment.put(id, new FragmentDivider(members, consumers, division.loadsByNodeId(), partCount));
+                        dividersByFragment.put(
+                                id, new FragmentDivider(members, consumers, division.loadsByNodeId(), partCount));
                     }
                 });
         original.nodes().forEach(this::addCopies);
@@ -89,7 +92,9 @@ public final class FragmentPlan {
     public List<String> listFragmentIds() {
         return Stream.of(
                         Stream.of(SOURCE),
-                        readerIdsByChannel.entrySet().stream().filter(channel -> channel.getValue().size() > 1).map(channel -> nameSorter(channel.getKey())),
+                        readerIdsByChannel.entrySet().stream()
+                                .filter(channel -> channel.getValue().size() > 1)
+                                .map(channel -> nameSorter(channel.getKey())),
                         nodes.stream().map(node -> getFragmentId(node.id())))
                 .flatMap(Function.identity())
                 .distinct()
@@ -147,7 +152,9 @@ public final class FragmentPlan {
             if (node.operator() instanceof PhysicalOperator.Exchange exchange) {
                 channelId = channelIdsByKey.computeIfAbsent(
                         createChannelKey(exchange, node.getOnlyInputId(), shardCount), _ -> node.id());
-                readerIdsByChannel.computeIfAbsent(channelId, _ -> new LinkedHashSet<>()).add(namePart(fragmentId, part));
+                readerIdsByChannel
+                        .computeIfAbsent(channelId, _ -> new LinkedHashSet<>())
+                        .add(namePart(fragmentId, part));
             }
             nodes.add(new PhysicalNode(id, inputIds, node.operator()));
             locationsByNodeId.put(id, new Location(node.id(), namePart(fragmentId, part), channelId));
@@ -161,7 +168,9 @@ public final class FragmentPlan {
         }
         String copyId = namePart(
                 inputId,
-                consumer.operator() instanceof PhysicalOperator.Exchange ? divider.getSenderPart(inputId) : consumerPart);
+                consumer.operator() instanceof PhysicalOperator.Exchange
+                        ? divider.getSenderPart(inputId)
+                        : consumerPart);
         return locationsByNodeId.containsKey(copyId) ? copyId : inputId;
     }
 

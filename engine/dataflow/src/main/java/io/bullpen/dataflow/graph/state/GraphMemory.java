@@ -133,8 +133,8 @@ public final class GraphMemory {
     void addHeapBytes(long byteCount) {
         if (byteCount != 0) {
             synchronized (this) {
-operatorBytes += byteCount;
-}
+                operatorBytes += byteCount;
+            }
             evictWhileOverdrawn();
         }
     }
@@ -146,9 +146,9 @@ operatorBytes += byteCount;
 
     /** Sets the memory of the operators that cannot free any, and makes room for other tasks if this one must. */
     public void reserveBuffers(long byteCount) {
-synchronized (this) {
-bufferBytes = byteCount;
-}
+        synchronized (this) {
+            bufferBytes = byteCount;
+        }
         evictWhileOverdrawn();
     }
 

@@ -33,7 +33,6 @@ public final class KeyedNode implements StatefulNode {
     private static final int COPIED_STATE_DIVISOR = 256;
 
     private final String id;
-    private final PhysicalOperator.Stateful plan;
     private final KeyedPlan keyedPlan;
     private final KeyedOperator operator;
     private final Supplier<KeyedOperator> factory;
@@ -59,7 +58,6 @@ public final class KeyedNode implements StatefulNode {
             GraphMemory memory,
             @Nullable KeyedNode predecessor) {
         this.id = id;
-        this.plan = plan;
         this.operator = operator;
         this.factory = factory;
         this.links = links;

@@ -55,7 +55,8 @@ public sealed interface StatefulNode extends Operator permits KeyedNode, Snapsho
     static boolean hasSnapshotNodes(PhysicalPlan plan) {
         return plan.nodes().stream()
                 .map(PhysicalNode::operator)
-                .anyMatch(operator -> operator instanceof PhysicalOperator.Join || operator instanceof PhysicalOperator.Over);
+                .anyMatch(operator ->
+                        operator instanceof PhysicalOperator.Join || operator instanceof PhysicalOperator.Over);
     }
 
     String getId();
@@ -79,7 +80,8 @@ public sealed interface StatefulNode extends Operator permits KeyedNode, Snapsho
     void finishSlices();
 
     /** Moves this node into a new graph and returns true, if it can serve there as {@code newPlan}. */
-    default boolean tryReattach(PhysicalOperator newPlan, NodeOutput input, BatchConsumer downstream, GraphMemory newMemory) {
+    default boolean tryReattach(
+            PhysicalOperator newPlan, NodeOutput input, BatchConsumer downstream, GraphMemory newMemory) {
         return false;
     }
 
