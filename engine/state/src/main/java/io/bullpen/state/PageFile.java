@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class PageFile {
     private final StateStore store;
     private final int number;
+    private final boolean longLived;
     private final List<Extent> frozenPages = new ArrayList<>();
     private final List<StatePage> restoredPages = new ArrayList<>();
     private final AtomicInteger missingPageCount = new AtomicInteger();
@@ -29,7 +30,8 @@ public final class PageFile {
     /** Where a checkpoint has the first {@code length} bytes of a page. */
     record Location(PageFile file, int offset, int length) {}
 
-    PageFile(StateStore store, int number) {
+    PageFile(StateStore store, int number, boolean longLived) {
+        this.longLived = longLived;
         this.store = store;
         this.number = number;
     }
@@ -37,6 +39,11 @@ public final class PageFile {
     /** Returns the number by which the directories of this store's spaces name the file. */
     public int getNumber() {
         return number;
+    }
+
+    /** Returns false for a new file of changed records, whose size depends little on the interval between checkpoints. */
+    public boolean isLongLived() {
+        return longLived;
     }
 
     /** Returns the bytes of the pages that still exist, and that no later file has. */

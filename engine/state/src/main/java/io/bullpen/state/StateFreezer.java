@@ -127,7 +127,7 @@ public final class StateFreezer {
         int kind = (stored != null && stored.length() == page.length) || page.owner.isLongLived(page) ? 0 : 1;
         PageFile file = openFiles[kind];
         if (file == null || file.getFrozenBytes() + page.length > maxFileBytes) {
-            file = store.createPageFile();
+            file = store.createPageFile(kind == 0);
             openFiles[kind] = file;
         }
         page.frozen = true;

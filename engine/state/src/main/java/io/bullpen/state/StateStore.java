@@ -141,8 +141,8 @@ public final class StateStore implements AutoCloseable {
         spaces.remove(space);
     }
 
-    PageFile createPageFile() {
-        return new PageFile(this, nextFileNumber.getAndIncrement());
+    PageFile createPageFile(boolean longLived) {
+        return new PageFile(this, nextFileNumber.getAndIncrement(), longLived);
     }
 
     /** Records whether {@code pageFile} keeps pages, which {@link #close} releases. */

@@ -97,7 +97,7 @@ public final class CheckpointCollector {
         Checkpoint checkpoint = new Checkpoint(position, whole.replayPoints(), whole.taskStates(), whole.indexFiles());
 
         scope.whenDone(store.commitCheckpoint(checkpoint), _ -> {
-            timer.completeCheckpoint(whole.serializedBytes() / checkpoint.countTasks());
+            timer.completeCheckpoint(whole.changedBytes() / checkpoint.countTasks());
             LOGGER.debug(
                     "checkpoint_time={} end={}",
                     TimeUnit.NANOSECONDS.toMillis(position.timeNanos()),
@@ -107,7 +107,7 @@ public final class CheckpointCollector {
                     checkpoint.replayPoints(),
                     scope.getEpochMillis(),
                     timer.getAgeMillis(),
-                    whole.serializedBytes() + whole.pageBytes());
+                    whole.changedBytes() + whole.appendedBytes());
         });
     }
 }

@@ -185,7 +185,8 @@ public final class CheckpointStore {
         List<Checkpoint.StateFile> all = Stream.concat(chain.stream(), Stream.of(file.withManifest(upload.manifest())))
                 .toList();
         chain.addLast(file);
-        return new CheckpointPart.TaskFiles(all, upload.uploadedBytes());
+        return new CheckpointPart.TaskFiles(
+                all, file.byteCount() + upload.changedBytes(), upload.uploadedBytes() - upload.changedBytes());
     }
 
     private CompletableFuture<StoredState> loadTaskState(

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 
 /** When and where the last checkpoint began. One checkpoint is open at a time. The sequencer and shard 0 call it from their threads. */
 public final class CheckpointTimer {
-    /** Writing a byte of state takes a task about 10 ns, so this rate takes 4% of its time. */
+    /** A changed byte costs a worker and a broker about 10 ns, so this rate takes 4% of a thread. */
     private static final long TASK_BYTES_PER_MILLI = 4000;
 
     /** Bounds the replay of a recovery. */

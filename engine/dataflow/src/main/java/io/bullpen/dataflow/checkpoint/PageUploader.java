@@ -9,9 +9,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +36,8 @@ final class PageUploader {
     /** The files of the last manifest. */
     private Map<PageFile, StateFile> storedFiles = new LinkedHashMap<>();
 
-    /** {@code manifest} is null if there are no page files, and {@code uploadedBytes} is the size of the new ones. */
-    record Upload(@Nullable StateFile manifest, long uploadedBytes) {}
+    /** {@code manifest} is null if there are no page files, {@code uploadedBytes} is the size of the new ones, and {@code changedBytes} the part that is not long-lived. */
+    record Upload(@Nullable StateFile manifest, long uploadedBytes, long changedBytes) {}
 
     /** {@code writersPerPartition} bounds the tasks that write to the partition of this task's page files. */
     PageUploader(Scope scope, CheckpointWriter writer, int writersPerPartition) {
@@ -62,22 +64,28 @@ final class PageUploader {
                             for (int index = 0; index < frozen.size(); index++) {
                                 storedFiles.put(frozen.get(index), written.get(index));
                             }
-                            long uploadedBytes = written.stream()
-                                    .mapToLong(StateFile::byteCount)
-                                    .sum();
-                            return writeManifest(target, files, uploadedBytes);
+                            long uploadedBytes = sumBytes(frozen.stream());
+                            long changedBytes = sumBytes(frozen.stream().filter(file -> !file.isLongLived()));
+                            return writeManifest(target, files)
+                                    .thenApply(
+                                            manifest -> new Upload(manifest.orElse(null), uploadedBytes, changedBytes));
                         },
                         scope);
     }
 
-    private CompletableFuture<Upload> writeManifest(
-            CheckpointWriter.Target target, List<PageFile> files, long uploadedBytes) {
+    private long sumBytes(Stream<PageFile> files) {
+        return files.mapToLong(
+                        file -> Objects.requireNonNull(storedFiles.get(file)).byteCount())
+                .sum();
+    }
+
+    private CompletableFuture<Optional<StateFile>> writeManifest(CheckpointWriter.Target target, List<PageFile> files) {
         Map<PageFile, StateFile> omittedFiles = storedFiles;
         storedFiles = new LinkedHashMap<>();
         files.forEach(file -> storedFiles.put(file, Objects.requireNonNull(omittedFiles.remove(file))));
         omittedFiles.keySet().forEach(PageFile::retire);
         if (files.isEmpty()) {
-            return CompletableFuture.completedFuture(new Upload(null, 0));
+            return CompletableFuture.completedFuture(Optional.empty());
         }
         SortedMap<Integer, StateFile> filesByNumber = new TreeMap<>();
         storedFiles.forEach((file, stored) -> filesByNumber.put(file.getNumber(), stored));
@@ -85,7 +93,7 @@ final class PageUploader {
                 .thenApplyAsync(
                         manifest -> {
                             retireWastefulFiles(manifest);
-                            return new Upload(manifest, uploadedBytes);
+                            return Optional.of(manifest);
                         },
                         scope);
     }

@@ -8,26 +8,22 @@ import java.util.stream.Stream;
 /**
  * Reports that the state of consecutive shards at the open checkpoint is durable.
  *
- * @param serializedBytes the size of the state files that they wrote for this checkpoint
- * @param pageBytes the size of the new page files
+ * @param changedBytes the state files and changed records that they wrote, which a longer interval would write less often
+ * @param appendedBytes the size of the other new page files
  */
 public record CheckpointPart(
         List<SourcePoint> replayPoints,
         List<List<Checkpoint.StateFile>> taskStates,
         List<Checkpoint.IndexFile> indexFiles,
-        long serializedBytes,
-        long pageBytes)
+        long changedBytes,
+        long appendedBytes)
         implements ShardMessage {
-    /** The state files from which one shard can be restored, oldest first, and the size of its new page files. */
-    public record TaskFiles(List<Checkpoint.StateFile> files, long pageBytes) {}
+    /** The state files from which one shard can be restored, oldest first, and the sizes of its new files. */
+    public record TaskFiles(List<Checkpoint.StateFile> files, long changedBytes, long appendedBytes) {}
 
     public static CheckpointPart ofShard(List<SourcePoint> replayPoints, TaskFiles task) {
         return new CheckpointPart(
-                replayPoints,
-                List.of(task.files()),
-                List.of(),
-                task.files().getLast().byteCount(),
-                task.pageBytes());
+                replayPoints, List.of(task.files()), List.of(), task.changedBytes(), task.appendedBytes());
     }
 
     /** Adds the part of the shards that follow these. */
@@ -37,14 +33,14 @@ public record CheckpointPart(
                 concatenateLists(replayPoints, next.replayPoints),
                 concatenateLists(taskStates, next.taskStates),
                 concatenateLists(indexFiles, next.indexFiles),
-                serializedBytes + next.serializedBytes,
-                pageBytes + next.pageBytes);
+                changedBytes + next.changedBytes,
+                appendedBytes + next.appendedBytes);
     }
 
     /** Replaces {@code taskStates} by {@code file}, which lists them . */
     public CheckpointPart withIndexFile(Checkpoint.StateFile file) {
         var indexFile = new Checkpoint.IndexFile(taskStates.size(), file);
-        return new CheckpointPart(replayPoints, List.of(), List.of(indexFile), serializedBytes, pageBytes);
+        return new CheckpointPart(replayPoints, List.of(), List.of(indexFile), changedBytes, appendedBytes);
     }
 
     private static <T> List<T> concatenateLists(List<T> first, List<T> second) {
