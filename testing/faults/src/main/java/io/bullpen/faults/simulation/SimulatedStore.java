@@ -27,8 +27,8 @@ import java.util.function.Consumer;
  *
  * @param includesExpired true to show the source records that retention has removed, which no real client can read
  */
-record SimulatedStore(SimulatedLog log, boolean includesExpired) implements RecordStore {
-    SimulatedStore(SimulatedLog log) {
+public record SimulatedStore(SimulatedLog log, boolean includesExpired) implements RecordStore {
+    public SimulatedStore(SimulatedLog log) {
         this(log, false);
     }
     /** Audits all streams. It first waits for the open side-output transactions, as a scan of Kafka does. */

@@ -11,6 +11,7 @@ import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.faults.fixture.ClusterFixture;
 import io.bullpen.reference.audit.AuditPeriod;
 import io.bullpen.reference.audit.AuditReport;
 import io.bullpen.reference.audit.AuditSnapshot;
@@ -24,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class AuditTest extends ClusterFixture {
+class AuditTest extends ClusterFixture implements ClusterInternals {
     private static final LogPartition LATE = Namespace.DEFAULT.getLatePartition("events");
 
     private final SimulatedStore store = new SimulatedStore(log);
@@ -436,7 +437,7 @@ class AuditTest extends ClusterFixture {
         log.ensureTopic("events", 2);
         log.appendRecord(new LogPartition("events", 1), null, ByteSlice.ofUtf8("{"), Map.of());
         runFeed(10_000);
-        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
+        assertThat(getState("totals")).isEqualTo("failed");
     }
 
     private void resumeAfterGap() {

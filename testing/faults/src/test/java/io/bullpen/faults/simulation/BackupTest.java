@@ -8,6 +8,7 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.dataflow.checkpoint.CheckpointStorage;
 import io.bullpen.environment.BlobStore;
 import io.bullpen.environment.Scope;
+import io.bullpen.faults.fixture.ClusterFixture;
 import io.bullpen.lifecycle.backup.BackupRestorer;
 import io.bullpen.lifecycle.backup.BackupWriter;
 import io.bullpen.simulation.SimulatedBlobStore;
@@ -20,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class BackupTest extends ClusterFixture {
+class BackupTest extends ClusterFixture implements ClusterInternals {
     private static final String COUNTS =
             "SELECT name, COUNT(*) OVER (PARTITION BY name ORDER BY event_time RANGE INTERVAL '1' HOUR PRECEDING) AS total FROM events";
     private static final String WINDOWS = """
@@ -43,7 +44,7 @@ class BackupTest extends ClusterFixture {
         startQueries(fromBlobs);
         execute("CREATE QUERY limited WITH ('max-state' = '1 kB') AS " + COUNTS.replace("HOUR", "MINUTE"));
         runEvents(15_000);
-        assertThat(getProgress("limited").formatState()).isEqualTo("suspended");
+        assertThat(getState("limited")).isEqualTo("suspended");
         writeBackup();
         runEvents(5000);
         List<String> expectedRows = readResults("totals");

@@ -1,22 +1,17 @@
 package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.faults.promise.BrokerLimitFixture;
 import io.bullpen.simulation.SimulatedProcess;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Quotas and refusals of the log delay output, and stop no node. */
-class BrokerLimitTest extends ClusterFixture {
-    /** A fetch of this heap has at most 4,096 records. */
-    BrokerLimitTest() {
-        super(1 << 24);
-    }
-
+class BrokerLimitTest extends BrokerLimitFixture implements ClusterInternals {
     @Test
     void keepsItsLeaderAndGenerationUnderAQuota() {
         startCluster("1 h");
@@ -32,7 +27,7 @@ class BrokerLimitTest extends ClusterFixture {
         runFeed(60_000);
 
         assertThat(countRecords("bullpen.results.totals")).isGreaterThan(rowCount);
-        assertThat(getCatalog().leader().nodeId()).isEqualTo("coordinator");
+        assertThat(getLeaderId()).isEqualTo("coordinator");
         assertThat(getGenerationNumber()).isEqualTo(generation);
         simulator.runFor(80_000);
         assertOutputEqualsReference();
@@ -50,7 +45,7 @@ class BrokerLimitTest extends ClusterFixture {
 
         assertThat(log.listOffsets("bullpen.lease").getFirst().end() - leaseOffset)
                 .isBetween(8L, 13L);
-        assertThat(getCatalog().leader().nodeId()).isEqualTo("coordinator");
+        assertThat(getLeaderId()).isEqualTo("coordinator");
         cluster.getProcess("coordinator").pause(60_000);
         runFeed(8000);
         assertThat(simulator
@@ -112,31 +107,6 @@ class BrokerLimitTest extends ClusterFixture {
         assertThat(countReadRecords("history")).isLessThan(countReadRecords("totals") - 100);
         runFeed(30_000);
         assertOutputIsCurrent("history");
-    }
-
-    @Test
-    void failsAStatementThatAQuotaWouldMakeBlockTheOthers() {
-        startCluster("1 h");
-        runFeed(10_000);
-
-        log.throttleClients(3_600_000, 60_000);
-
-        assertThatThrownBy(() -> execute("CREATE QUERY second AS " + TOTALS)).hasStackTraceContaining("quota");
-        execute("CREATE TABLE lookup (name VARCHAR PRIMARY KEY)");
-    }
-
-    @Test
-    void resumesAfterAnOutageOfAuthentication() {
-        startCluster("1 h");
-        runFeed(5000);
-
-        log.setAuthenticationAvailable(false);
-        runFeed(5000);
-        log.setAuthenticationAvailable(true);
-        runFeed(20_000);
-
-        execute("CREATE TABLE lookup (name VARCHAR PRIMARY KEY)");
-        assertOutputEqualsReference();
     }
 
     private int getGenerationNumber() {

@@ -17,6 +17,7 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.PartitionScanner;
 import io.bullpen.expectation.ExpectedFailure;
+import io.bullpen.faults.fixture.ClusterFixture;
 import io.bullpen.lifecycle.schema.RowEdit;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class CatalogCompactionTest extends ClusterFixture {
+class CatalogCompactionTest extends ClusterFixture implements ClusterInternals {
     private static final LogPartition CATALOG = Namespace.DEFAULT.getCatalogPartition();
 
     @Test

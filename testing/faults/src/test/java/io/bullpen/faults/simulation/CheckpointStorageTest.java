@@ -6,7 +6,7 @@ import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
-import io.bullpen.simulation.SimulatedBlobStore;
+import io.bullpen.faults.promise.CheckpointStorageFixture;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,12 +16,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where the files of checkpoints are, and for how long. */
-class CheckpointStorageTest extends ClusterFixture {
+class CheckpointStorageTest extends CheckpointStorageFixture implements ClusterInternals {
     private static final int DATAFLOW_ID = 2;
     private static final String CHECKPOINT_TOPIC = Namespace.DEFAULT.getCheckpointTopic(DATAFLOW_ID);
-    private static final int OUTAGE_MILLIS = 20_000;
-
-    private final SimulatedBlobStore blobs = new SimulatedBlobStore(simulator);
 
     enum Outage {
         FULL,
@@ -90,17 +87,6 @@ class CheckpointStorageTest extends ClusterFixture {
     }
 
     @Test
-    void resumesARestoreWhenTheStoreReturns() {
-        startWithCheckpoints(true);
-        blobs.disconnect(OUTAGE_MILLIS);
-        restartWorker();
-        runFeed(OUTAGE_MILLIS);
-
-        assertOutputIsCurrent("totals");
-        assertOutputEqualsReference();
-    }
-
-    @Test
     void namesAFileWithAChangedByte() {
         assertDamageIsNamed(key -> blobs.getBlobs().get(key)[9]++, "its checksum does not match");
     }
@@ -109,22 +95,6 @@ class CheckpointStorageTest extends ClusterFixture {
     void namesAFileWithTheContentsOfAnother() {
         assertDamageIsNamed(
                 key -> blobs.getBlobs().put(key, blobs.getBlobs().lastEntry().getValue()), "under another name");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void explainsAndSurvivesAWorkerWithTheWrongStore(boolean hasStore) {
-        startWithCheckpoints(true);
-        cluster.setBlobStore(hasStore ? new SimulatedBlobStore(simulator) : null);
-        restartWorker();
-        runFeed(15_000);
-        assertThat(getProgress("totals").explainState()).contains("state file", "--state-url");
-
-        cluster.setBlobStore(blobs);
-        restartWorker();
-        runFeed(60_000);
-        assertOutputIsCurrent("totals");
-        assertOutputEqualsReference();
     }
 
     @Test
@@ -151,20 +121,8 @@ class CheckpointStorageTest extends ClusterFixture {
         cluster.restartNode("worker");
         runFeed(10_000);
 
-        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
-        assertThat(getProgress("totals").explainState()).contains(Collections.min(keys), expectedText);
-    }
-
-    private void startWithCheckpoints(boolean usesBlobs) {
-        cluster.setBlobStore(usesBlobs ? blobs : null);
-        startCluster("off");
-        runFeed(8000);
-    }
-
-    private void restartWorker() {
-        cluster.getProcess("worker").kill();
-        cluster.startWorker("worker", 2);
-        runFeed(10_000);
+        assertThat(getState("totals")).isEqualTo("failed");
+        assertThat(explainState("totals")).contains(Collections.min(keys), expectedText);
     }
 
     private int countFiles() {

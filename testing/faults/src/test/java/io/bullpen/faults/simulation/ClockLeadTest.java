@@ -3,26 +3,14 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.ClockLead;
-import io.bullpen.data.ByteSlice;
-import io.bullpen.environment.log.LogPartition;
-import io.bullpen.environment.log.RecordCursor;
-import java.time.Instant;
+import io.bullpen.faults.promise.ClockLeadFixture;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records that are ahead of their arrival by less than {@code 'max-future-skew'}, on a topic that keeps the producers' timestamps. */
-class ClockLeadTest extends ClusterFixture {
-    private static final LogPartition PARTITION = new LogPartition("events", 0);
-
-    private int earlyCount;
-
-    ClockLeadTest() {
-        log.useCreateTime("events");
-    }
-
+class ClockLeadTest extends ClockLeadFixture implements ClusterInternals {
     @ParameterizedTest
     @ValueSource(ints = {400, 1000, 5000, 30_000, 59_900})
     void makesNoRecordLateAndKeepsOutputCurrent(int leadMillis) {
@@ -33,22 +21,6 @@ class ClockLeadTest extends ClusterFixture {
         runFeedWithCurrentOutput("totals", 5000);
 
         assertThat(listLeads()).hasSize(1).noneMatch(ClockLead::isOpen);
-        assertAllRecordsAreAccepted("totals");
-    }
-
-    @Test
-    void makesNoRecordLateAfterAHeartbeat() {
-        startCluster("off");
-        runFeed(3000);
-        Instant time = Instant.ofEpochMilli(simulator.getEpochMillis() + 30_000);
-        log.appendRecord(
-                PARTITION,
-                time.toEpochMilli(),
-                null,
-                null,
-                Map.of(RecordCursor.HEARTBEAT_HEADER, ByteSlice.ofUtf8(time.toString())));
-        runFeedWithCurrentOutput("totals", 3000);
-
         assertAllRecordsAreAccepted("totals");
     }
 
@@ -118,23 +90,6 @@ class ClockLeadTest extends ClusterFixture {
         assertAllRecordsAreAccepted("totals");
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {5000, 70_000})
-    void makesNoRecordLateIfTheLeaderHasHeardFromNoOtherNode(int leadMillis) {
-        startCluster("off");
-        runFeed(5000);
-        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
-        cluster.restartNode("coordinator");
-        runFeed(30_000);
-        appendEarlyEvent(leadMillis);
-        runFeed(80_000);
-
-        cluster.restartNode("worker");
-        runFeed(20_000);
-
-        assertAllRecordsAreAccepted("totals");
-    }
-
     @Test
     void makesNoRecordLateInATableWithoutQueriesWhileOnlyAWorkerRuns() {
         startClusterWithoutQuery("off");
@@ -156,52 +111,6 @@ class ClockLeadTest extends ClusterFixture {
         runFeed(5000);
 
         assertOutputIsCurrent("totals");
-        assertAllRecordsAreAccepted("totals");
-    }
-
-    @Test
-    void startsANewQueryBeforeTheTimeOfAnEarlyRecord() {
-        startClusterWithoutQuery("off");
-        runFeed(3000);
-        appendEarlyEvent(30_000);
-        runFeed(100);
-
-        execute("CREATE QUERY totals AS " + TOTALS);
-        runFeed(5000);
-
-        assertOutputIsCurrent("totals");
-        assertThat(countRecords("bullpen.results.totals")).isPositive();
-        assertAllRecordsAreAccepted("totals");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"worker", "coordinator"})
-    void makesNoRecordLateWhileOneNodeIsDown(String node) {
-        startCluster("off");
-        runFeed(5000);
-        cluster.getProcess(node).kill();
-        appendEarlyEvent(10_000);
-        runFeed(15_000);
-        appendEarlyEvent(1000);
-        runFeed(15_000);
-
-        cluster.restartNode(node);
-        runFeed(20_000);
-
-        assertOutputIsCurrent("totals");
-        assertAllRecordsAreAccepted("totals");
-    }
-
-    @Test
-    void makesNoRecordLateIfItsReaderIsBehind() {
-        startCluster("off");
-        runFeed(3000);
-        cluster.getProcess("worker").delayRequests("events", 25_000);
-        runFeed(2000);
-
-        appendEarlyEvent(10_000);
-        runFeed(40_000);
-
         assertAllRecordsAreAccepted("totals");
     }
 
@@ -243,13 +152,6 @@ class ClockLeadTest extends ClusterFixture {
         assertAllRecordsAreAccepted("totals");
     }
 
-    private void appendEarlyEvent(long leadMillis) {
-        long timeMillis = simulator.getEpochMillis() + leadMillis;
-        String row = "{\"name\":\"early\",\"event_time\":%d}".formatted(timeMillis);
-        log.appendRecord(PARTITION, timeMillis, null, ByteSlice.ofUtf8(row), Map.of());
-        earlyCount++;
-    }
-
     private void runMixedFeed(long leadMillis, int durationMillis) {
         for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
             appendEarlyEvent(leadMillis);
@@ -259,16 +161,5 @@ class ClockLeadTest extends ClusterFixture {
 
     private List<ClockLead> listLeads() {
         return getCatalog().getStream("events").listClockLeads();
-    }
-
-    private void assertAllRecordsAreAccepted(String query) {
-        execute("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '2027-01-08 01:00:00' FORCE");
-        simulator.runFor(10_000);
-        assertOutputEqualsReference();
-        assertThat(countRecords("bullpen.late.events")).as("late records").isZero();
-        assertThat(countRecords("bullpen.rejected.events"))
-                .as("rejected records")
-                .isZero();
-        assertThat(readResults(query)).filteredOn(row -> row.contains("early")).hasSize(earlyCount);
     }
 }

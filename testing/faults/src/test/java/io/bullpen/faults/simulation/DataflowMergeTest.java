@@ -10,6 +10,7 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.SavedState;
 import io.bullpen.environment.log.LogWriter;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.faults.fixture.CatchUpFixture;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class DataflowMergeTest extends CatchUpFixture {
+class DataflowMergeTest extends CatchUpFixture implements ClusterInternals {
     @Test
     void savesTheStateOfAQueryThatIsSuspendedAtItsMerge() {
         startCluster("off");
@@ -137,7 +138,7 @@ class DataflowMergeTest extends CatchUpFixture {
 
         runFeed(30_000);
 
-        assertThat(getProgress("slow").formatState()).isEqualTo("catching-up");
+        assertThat(getState("slow")).isEqualTo("catching-up");
         assertOutputIsCurrent("fast");
     }
 

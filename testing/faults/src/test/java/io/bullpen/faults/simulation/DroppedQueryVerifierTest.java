@@ -6,6 +6,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.faults.fixture.ClusterFixture;
 import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
@@ -14,7 +15,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
-class DroppedQueryVerifierTest extends ClusterFixture {
+class DroppedQueryVerifierTest extends ClusterFixture implements ClusterInternals {
     private final DroppedQueryVerifier verifier = new DroppedQueryVerifier(UnaryOperator.identity());
 
     @Test

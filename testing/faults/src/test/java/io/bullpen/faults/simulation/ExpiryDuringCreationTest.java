@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.faults.fixture.ClusterFixture;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
@@ -21,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retention removes every source record during a {@code CREATE QUERY} that is queued for 500 ms. */
-class ExpiryDuringCreationTest extends ClusterFixture {
+class ExpiryDuringCreationTest extends ClusterFixture implements ClusterInternals {
     private Instant expiredTime;
 
     @Test
@@ -46,7 +47,7 @@ class ExpiryDuringCreationTest extends ClusterFixture {
     void failsOrOmitsNoRetainedRecordIfRecordsExpireDuringTheListing(int delayMillis) {
         expireDuringCreation(delayMillis);
 
-        if (getProgress("history").formatState().equals("failed")) {
+        if (getState("history").equals("failed")) {
             assertNewQueryFailed();
         } else {
             assertThat(readResults("history")).hasSize(readResults("totals").size() - 100);
@@ -55,7 +56,7 @@ class ExpiryDuringCreationTest extends ClusterFixture {
     }
 
     private void assertNewQueryFailed() {
-        assertThat(getProgress("history").formatState()).isEqualTo("failed");
+        assertThat(getState("history")).isEqualTo("failed");
         assertThat(CatalogLookup.getDataflow(
                                 getCatalog(), getProgress("history").entry())
                         .error())
@@ -86,47 +87,6 @@ class ExpiryDuringCreationTest extends ClusterFixture {
         runFeed(5000);
 
         assertThat(countRecords("bullpen.late.events")).isOne();
-        assertThat(readResults("history")).isNotEmpty().noneMatch(row -> row.contains("late"));
-    }
-
-    /** The record that makes the other one late is above the last checkpoint. */
-    @Test
-    void excludesARecordThatWasLateBecauseOfOneThatWaitedAtTheDrop() {
-        startCluster("off");
-        runFeed(5000);
-        simulator.runFor(10_000);
-        appendEvent(0, 0);
-        long lateOffset = log.listOffsets("events").getFirst().end();
-        appendEvent(0, "late", 3000);
-        simulator.runFor(5000);
-        execute("DROP QUERY totals");
-        simulator.runFor(10_000);
-        assertThat(countRecords("bullpen.late.events")).isOne();
-        simulator.awaitResult(client.deleteRecords(new LogPartition("events", 0), lateOffset));
-
-        execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
-        runFeed(5000);
-
-        assertThat(readResults("history")).as("results of the new query").noneMatch(row -> row.contains("late"));
-    }
-
-    /** The final mark of the dropped query lies between the two marks of the running one. */
-    @Test
-    void excludesARecordThatWasLateForTheSuccessorOfADroppedQuery() {
-        startCluster("off");
-        runFeed(10_000);
-        execute("DROP QUERY totals");
-        runFeed(10_000);
-        execute("CREATE QUERY live WITH ('start' = 'earliest') AS " + TOTALS);
-        runFeed(10_000);
-        long lateOffset = log.listOffsets("events").getFirst().end();
-        appendEvent(0, "late", 3000);
-        runFeed(5000);
-        simulator.awaitResult(client.deleteRecords(new LogPartition("events", 0), lateOffset));
-
-        execute("CREATE QUERY history WITH ('start' = 'earliest') AS " + TOTALS);
-        runFeed(5000);
-
         assertThat(readResults("history")).isNotEmpty().noneMatch(row -> row.contains("late"));
     }
 
@@ -178,7 +138,7 @@ class ExpiryDuringCreationTest extends ClusterFixture {
         execute("ALTER TABLE others ADVANCE WATERMARK TO TIMESTAMP '2027-01-08 00:00:50'");
         runFeed(10_000);
 
-        assertThat(getProgress("merged").progress().getCommittedNanos()).isPositive();
+        assertThat(getCommittedNanos("merged")).isPositive();
         assertThat(readResults("merged")).isEmpty();
         assertThat(countRecords("bullpen.late.events")).isEqualTo(2);
         assertThat(Instant.EPOCH.plusNanos(getProgress("merged").entry().query().startNanos()))

@@ -16,6 +16,7 @@ import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.faults.fixture.ClusterFixture;
 import io.bullpen.lifecycle.supervision.LifecycleSupervisor;
 import io.bullpen.session.SqlEngine;
 import io.bullpen.simulation.SimulatedLog;
@@ -30,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A copy of a running cluster's catalog names the addresses of the original's nodes. */
-class ForeignClusterTest extends ClusterFixture {
+class ForeignClusterTest extends ClusterFixture implements ClusterInternals {
     private final SimulatedLog copiedLog = new SimulatedLog(simulator);
 
     @BeforeEach

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.faults.fixture.ClusterFixture;
 import io.bullpen.lifecycle.schema.RowEdit;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A table that changes many times per step, under a join that follows a pane and one that does not. */
-class FrequentChangeTest extends ClusterFixture {
+class FrequentChangeTest extends ClusterFixture implements ClusterInternals {
     private static final String REVISIONS = "SELECT name, revision FROM events JOIN names USING (name)";
 
     private final List<CompletableFuture<RowEdit>> edits = new ArrayList<>();

@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.faults.fixture.ClusterFixture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Output continues after the only coordinator has failed while the dataflow waited for it. */
-class HoldExpiryTest extends ClusterFixture {
+class HoldExpiryTest extends ClusterFixture implements ClusterInternals {
     private static final String RESULTS = Namespace.DEFAULT.getResultTopic("totals");
 
     /** The delays fall before, in and after the statement's hold. */

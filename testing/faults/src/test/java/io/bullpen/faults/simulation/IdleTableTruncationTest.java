@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.expectation.ExpectedFailure;
+import io.bullpen.faults.fixture.ClusterFixture;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A source that is truncated after the last query of its table was dropped. */
-class IdleTableTruncationTest extends ClusterFixture {
+class IdleTableTruncationTest extends ClusterFixture implements ClusterInternals {
     private static final LogPartition PARTITION = new LogPartition("events", 0);
 
     @BeforeEach

@@ -3,35 +3,18 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.expectation.ExpectedFailure;
+import io.bullpen.faults.promise.MemoryLimitFixture;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Runs with a heap of 20 MiB per task and no disk, which allows 8 MiB of state and 1 MiB per step. */
-class MemoryLimitTest extends ClusterFixture {
-    @TempDir
-    static Path directory;
-
-    MemoryLimitTest() {
-        super(20 << 20, directory.resolve("spill"));
-    }
-
-    /** A regular file in the place of the directory fails every write. */
-    @BeforeEach
-    void blockSpillDirectory() throws IOException {
-        Files.deleteIfExists(directory.resolve("spill"));
-        Files.createFile(directory.resolve("spill"));
-    }
-
+class MemoryLimitTest extends MemoryLimitFixture implements ClusterInternals {
     @Test
     void suspendsTheLargestQueriesWhenOnlyTheirSumExceedsTheLimit() throws IOException {
         startClusterWithSixQueries();
@@ -45,7 +28,7 @@ class MemoryLimitTest extends ClusterFixture {
                         .filter(Objects::nonNull))
                 .hasSizeBetween(1, 3)
                 .allMatch(reason -> reason.endsWith("add disk space, workers or heap"));
-        assertThat(getProgress("small").formatState()).isEqualTo("running");
+        assertThat(getState("small")).isEqualTo("running");
 
         // Each state file has needed several transactions. The worker returns with one thread, so it needs the disk.
         Files.delete(directory.resolve("spill"));
@@ -119,100 +102,6 @@ class MemoryLimitTest extends ClusterFixture {
     }
 
     @Test
-    void resumesAQueryAlthoughTheOthersNeedNoTaskOnTheNewWorker() {
-        startCluster("off");
-        execute("CREATE QUERY small AS SELECT name FROM events WHERE name = 'k0'");
-        cluster.startWorker("second", 2);
-        runFeed(5000);
-        for (int round = 0; round < 18; round++) {
-            appendKeys(500, 4000 + round);
-            runFeed(500);
-        }
-        // After five minutes, the task demand has fallen to what the running queries need.
-        simulator.runFor(320_000);
-        assertThat(getProgress("totals").formatState()).isEqualTo("suspended");
-
-        cluster.startWorker("third", 2);
-        cluster.startWorker("fourth", 2);
-        runFeed(50_000);
-
-        assertOutputIsCurrent("totals");
-        assertOutputEqualsReference();
-    }
-
-    @Test
-    void failsAllQueriesIfTheyShareTheStateThatDoesNotFit() throws IOException {
-        Files.delete(directory.resolve("spill"));
-        startClusterWithoutQuery("off");
-        List<String> queries = List.of("totals", "twin");
-        queries.forEach(name -> execute("CREATE QUERY %s AS %s".formatted(name, TOTALS)));
-        for (int round = 0; round < 15; round++) {
-            appendKeys(500, 4000 + round);
-            runFeed(500);
-        }
-        runFeed(8000);
-
-        cluster.getProcess("worker").kill();
-        blockSpillDirectory();
-        cluster.startWorker("worker", 1);
-        runFeed(40_000);
-        assertThat(queries).map(name -> getProgress(name).formatState()).containsOnly("failed");
-
-        Files.delete(directory.resolve("spill"));
-        queries.forEach(name -> execute("ALTER QUERY %s RESUME".formatted(name)));
-        runFeed(15_000);
-        queries.forEach(this::assertOutputIsCurrent);
-        assertOutputEqualsReference();
-    }
-
-    @Test
-    void failsTheLargestQueryIfItsCheckpointFitsNeitherTheMemoryNorTheDisk() throws IOException {
-        Files.delete(directory.resolve("spill"));
-        startCluster("off");
-        execute(
-                "CREATE QUERY small AS SELECT COUNT(*) OVER (ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS total FROM events");
-        for (int round = 0; round < 15; round++) {
-            appendKeys(500, 4000 + round);
-            runFeed(500);
-        }
-        runFeed(8000);
-
-        cluster.getProcess("worker").kill();
-        blockSpillDirectory();
-        cluster.startWorker("worker", 1);
-        runFeed(40_000);
-
-        assertThat(getProgress("totals").explainState()).contains("neither the memory nor the disk");
-        assertOutputIsCurrent("small");
-
-        Files.delete(directory.resolve("spill"));
-        execute("ALTER QUERY totals RESUME");
-        runFeed(15_000);
-        assertOutputIsCurrent("totals");
-        assertOutputEqualsReference();
-    }
-
-    @Test
-    void resumesFromACheckpointThatOnceFitNeitherTheMemoryNorTheDisk() throws IOException {
-        failTotalsDuringRestore();
-
-        Files.delete(directory.resolve("spill"));
-        assertTotalsResumeWithState();
-    }
-
-    @Test
-    void keepsTheSavedStateIfAResumptionHasNoRoomEither() throws IOException {
-        failTotalsDuringRestore();
-        execute("ALTER QUERY totals RESUME");
-        runFeed(30_000);
-        assertThat(getProgress("totals").explainState()).contains("neither the memory nor the disk");
-
-        Files.delete(directory.resolve("spill"));
-        cluster.startWorker("second", 2);
-        assertTotalsResumeWithState();
-    }
-
-    @Test
     void keepsWaitingRowsInMemoryWhileTheDiskFails() {
         int generation = startClusterWithWaitingRows(14_000);
 
@@ -225,7 +114,7 @@ class MemoryLimitTest extends ClusterFixture {
     void failsNoQueryIfWaitingRowsFitNeitherTheMemoryNorTheDisk() throws IOException {
         startClusterWithWaitingRows(24_000);
         runFeed(20_000);
-        assertThat(getProgress("lengths").explainState()).contains("rows that wait for the watermark");
+        assertThat(explainState("lengths")).contains("rows that wait for the watermark");
 
         Files.delete(directory.resolve("spill"));
         runFeed(40_000);
@@ -239,87 +128,6 @@ class MemoryLimitTest extends ClusterFixture {
         startClusterWithWaitingRows(24_000);
 
         assertOutputIsCurrent("lengths");
-    }
-
-    @Test
-    @ExpectedFailure(bug = "K33", message = "expected: \"running\"")
-    void countsMoreDistinctValuesInOneGroupThanFitTheMemory() throws IOException {
-        Files.delete(directory.resolve("spill"));
-        startClusterWithoutQuery("off");
-        execute("""
-                CREATE QUERY counts AS SELECT window_end, COUNT(DISTINCT name) AS name_count
-                FROM TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '30' SECOND)
-                GROUP BY window_start, window_end""");
-        runFeed(2000);
-        for (int round = 0; round < 10; round++) {
-            appendKeys(500, 4000 + round);
-            runFeed(500);
-        }
-        runFeed(40_000);
-
-        assertOutputIsCurrent("counts");
-    }
-
-    @Test
-    void spreadsTheWindowsOfAWatermarkJumpOverSteps() {
-        startClusterWithoutQuery("off");
-        execute("""
-                CREATE QUERY counts AS SELECT name, window_end, COUNT(*) AS row_count
-                FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND, INTERVAL '5' MINUTE))
-                GROUP BY name, window_start, window_end""");
-        runFeed(2000);
-        appendKeys(50, 1000);
-        runFeed(1000);
-        long rowCount = countCommittedRows();
-
-        execute("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '2100-01-01 00:00:00' FORCE");
-
-        // A row has about 2 KB. Without a limit, one commit has at least half of the 15,000.
-        for (int elapsedMillis = 0; elapsedMillis < 5000; elapsedMillis++) {
-            simulator.runFor(1);
-            assertThat(countCommittedRows() - rowCount).isLessThan(4000);
-            rowCount = countCommittedRows();
-        }
-        assertThat(rowCount).isGreaterThan(15_000);
-        assertOutputEqualsReference();
-    }
-
-    /** Leaves {@code totals} failed, and its first source records expired. */
-    private void failTotalsDuringRestore() throws IOException {
-        Files.delete(directory.resolve("spill"));
-        startCluster("off");
-        execute(
-                "CREATE QUERY small AS SELECT name, COUNT(*) OVER (ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS total FROM events WHERE name = 'k0'");
-        for (int round = 0; round < 15; round++) {
-            appendKeys(500, 4000 + round);
-            runFeed(500);
-        }
-        runFeed(8000);
-        expireEvents(100);
-        cluster.getProcess("worker").kill();
-        blockSpillDirectory();
-        cluster.startWorker("worker", 1);
-        runFeed(40_000);
-        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
-        assertOutputIsCurrent("small");
-    }
-
-    /** A key that has lost its state would repeat its first total. */
-    private void assertTotalsResumeWithState() {
-        execute("ALTER QUERY totals RESUME");
-        appendKeys(500, 4000);
-        runFeed(15_000);
-        assertOutputIsCurrent("totals");
-        simulator.runFor(3000);
-
-        List<String> totals = readResults("totals");
-        assertThat(totals.stream().distinct().count()).isEqualTo(totals.size());
-        assertThat(totals.stream().filter(row -> row.contains("xxx")).count()).isEqualTo(16 * 500);
-        assertThat(totals.stream()
-                        .filter(row -> row.contains("xxx\",\"total\":2"))
-                        .count())
-                .isEqualTo(500);
-        assertThat(totals.stream().filter(row -> row.contains("k0"))).isEqualTo(readResults("small"));
     }
 
     /** Appends {@code rowCount} rows of one timestamp to one partition, and returns the generation before them. */
@@ -352,18 +160,6 @@ class MemoryLimitTest extends ClusterFixture {
             execute(
                     "CREATE QUERY %s AS SELECT COUNT(*) OVER (PARTITION BY name || '%s' ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS total FROM events"
                             .formatted(name, name));
-        }
-    }
-
-    private long countCommittedRows() {
-        return log.listOffsets("bullpen.results.counts").stream()
-                .mapToLong(OffsetRange::end)
-                .sum();
-    }
-
-    private void appendKeys(int keyCount, int keyLength) {
-        for (int key = 0; key < keyCount; key++) {
-            appendEvent(key % 2, key + "x".repeat(keyLength), 0);
         }
     }
 }

@@ -2,11 +2,12 @@ package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.faults.fixture.ClusterFixture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A merge stops the primary dataflow, so it waits while slow commits already raise that dataflow's latency. */
-class MergeDeferralTest extends ClusterFixture {
+class MergeDeferralTest extends ClusterFixture implements ClusterInternals {
     @BeforeEach
     void startCatchUpWithSlowCommits() {
         startCluster("off");

@@ -6,6 +6,7 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.faults.fixture.ClusterFixture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Runs inputs whose state or output is several times the heap of 4 MiB per task. The account must hold, and an
  * unrelated query must stay current.
  */
-class OversizedInputTest extends ClusterFixture {
+class OversizedInputTest extends ClusterFixture implements ClusterInternals {
     private static final int TASK_HEAP_BYTES = 4 << 20;
     private static final String DAILY = "TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' DAY))";
 

@@ -6,12 +6,13 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PlanEntry;
 import io.bullpen.catalog.TaskDemand;
+import io.bullpen.faults.fixture.ClusterFixture;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class ParallelismTest extends ClusterFixture {
+class ParallelismTest extends ClusterFixture implements ClusterInternals {
     ParallelismTest() {
         super(4 << 20);
     }

@@ -6,6 +6,7 @@ import io.bullpen.dataflow.host.PlanCache;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.dataflow.warmup.PlanWarmer;
+import io.bullpen.faults.fixture.ClusterFixture;
 import io.bullpen.kafka.batch.BatchLoopback;
 import io.bullpen.kafka.batch.PagePool;
 import io.bullpen.simulation.SimulatedProcess;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class PlanWarmerTest extends ClusterFixture {
+class PlanWarmerTest extends ClusterFixture implements ClusterInternals {
     @ParameterizedTest
     @ValueSource(
             strings = {

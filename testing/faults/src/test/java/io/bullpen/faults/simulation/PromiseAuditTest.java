@@ -10,6 +10,7 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.faults.audit.PromiseAudit;
 import io.bullpen.faults.audit.RunHistory;
+import io.bullpen.faults.fixture.ClusterFixture;
 import io.bullpen.faults.history.Acknowledgements;
 import io.bullpen.faults.history.CatalogHistory;
 import io.bullpen.faults.history.LogHistory;
@@ -30,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each test alters a correct history in one way, and expects exactly the checks that must notice it to fail. */
-class PromiseAuditTest extends ClusterFixture {
+class PromiseAuditTest extends ClusterFixture implements ClusterInternals {
     private static final String RESULTS = RunHistory.COUNTING_TOPIC;
     private static final String LATE =
             Namespace.DEFAULT.getLatePartition("events").topic();

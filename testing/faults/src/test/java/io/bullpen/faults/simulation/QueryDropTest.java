@@ -3,10 +3,11 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.faults.fixture.ClusterFixture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class QueryDropTest extends ClusterFixture {
+class QueryDropTest extends ClusterFixture implements ClusterInternals {
     private static final int KEY_COUNT = 200;
     private static final int WINDOW_COUNT = 300;
     private static final String TOPIC = "bullpen.results.bars";
@@ -37,20 +38,5 @@ class QueryDropTest extends ClusterFixture {
         assertThat(afterDrop.queries().values()).anyMatch(entry -> entry.topic().equals(TOPIC));
         assertOutputEqualsReference(afterDrop);
         assertThat(getCatalog().dataflows()).hasSize(besidePrimary ? 1 : 0);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 500, 1000, 1500, 2000})
-    void runsAQueryThatIsCreatedWhileTheDataflowEnds(int delayMillis) {
-        startCluster("off");
-        runFeed(3000);
-        execute("DROP QUERY totals");
-        runFeed(delayMillis);
-
-        execute("CREATE QUERY other AS " + TOTALS);
-        runFeed(5000);
-
-        assertThat(countRecords("bullpen.results.other")).isPositive();
-        assertOutputEqualsReference();
     }
 }

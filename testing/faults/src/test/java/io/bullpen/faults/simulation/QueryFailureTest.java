@@ -17,6 +17,7 @@ import io.bullpen.data.EncodedRecords;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.faults.promise.QueryFailureFixture;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.verification.OutputVerifier;
 import io.bullpen.reference.verification.VerificationOptions;
@@ -24,29 +25,13 @@ import io.bullpen.reference.verification.VerificationReport;
 import io.bullpen.sql.ValueText;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class QueryFailureTest extends ClusterFixture {
-    private static final String TOPIC = "bullpen.results.sums";
+class QueryFailureTest extends QueryFailureFixture implements ClusterInternals {
     private static final int MARKER_COUNT = 20;
-
-    /** A step of this heap has at most 4,096 rows per reader. */
-    QueryFailureTest() {
-        super(1 << 24);
-    }
-
-    @BeforeEach
-    void startTwoQueries() {
-        startCluster("off");
-        createSums("sums");
-        execute("ALTER TABLE events SET ('checkpoint-interval' = '3 s')");
-        runFeed(5500);
-    }
 
     @Test
     void resumesWithoutGapOrDuplicateAfterARevokedPermission() {
@@ -102,20 +87,6 @@ class QueryFailureTest extends ClusterFixture {
         names.forEach(name -> assertFailsAlone(name, name + " denies writes"));
         assertThat(getProgress("totals").progress().dataflow().generation().number())
                 .isEqualTo(generation);
-    }
-
-    @Test
-    void failsOnlyTheQueryWhoseSplitTransactionCannotBeRepaired() {
-        log.markUnverified(TOPIC);
-        cluster.getProcess("worker").kill();
-        cluster.startWorker("spare", 2);
-        runFeed(30_000);
-        assertFailsAlone("sums", "can be missing or repeat");
-
-        execute("ALTER QUERY sums RESUME");
-        runFeed(10_000);
-        assertOutputIsCurrent("sums");
-        assertOutputEqualsReference();
     }
 
     @Test
@@ -205,25 +176,6 @@ class QueryFailureTest extends ClusterFixture {
         assertThat(topics).map(this::countRecords).isEqualTo(expectedCounts);
     }
 
-    /** The feed has 20 events per second, and {@code totals} has a row for each. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void keepsTheOtherQueriesCurrentWhenATopicRefusesWrites(boolean deleted) {
-        if (deleted) {
-            log.deleteTopic(TOPIC);
-        } else {
-            log.setWritable(TOPIC, false);
-        }
-
-        for (int round = 0; round < 40; round++) {
-            runFeed(100);
-            assertThat(countRecords("events") - countRecords("bullpen.results.totals"))
-                    .isLessThan(2 * 20);
-        }
-
-        assertThat(getProgress("sums").formatState()).isEqualTo("failed");
-    }
-
     @Test
     void verifiesAFailedQueryUpToTheEndOfEachPartition() {
         failWithPartialOutput();
@@ -270,8 +222,7 @@ class QueryFailureTest extends ClusterFixture {
     void resumesAReplacementWithEmptyStateThatHadBegunSinceTheCheckpoint() {
         cluster.getProcess("worker").delayCommits("bullpen.state", 60_000);
         runFeed(1000);
-        execute("CREATE OR REPLACE QUERY sums WITH ('state' = 'empty') AS "
-                + getProgress("sums").entry().sql());
+        execute("CREATE OR REPLACE QUERY sums WITH ('state' = 'empty') AS " + getSql("sums"));
         runFeed(2000);
         log.setWritable(TOPIC, false);
         cluster.getProcess("worker").delayCommits("", 0);
@@ -337,7 +288,7 @@ class QueryFailureTest extends ClusterFixture {
 
     @Test
     void completesTheOutputOfEachDefinitionSinceTheCheckpoint() {
-        String sql = getProgress("sums").entry().sql();
+        String sql = getSql("sums");
         cluster.getProcess("worker").delayCommits("bullpen.state", 60_000);
         for (String sum : List.of("1000 + SUM", "2000 + SUM")) {
             runFeed(1000);
@@ -393,25 +344,6 @@ class QueryFailureTest extends ClusterFixture {
         assertOutputEqualsReference();
         assertThat(verifyOutput().omissions()).isEmpty();
         assertThat(verifyOutput().comparisonErrors()).isEmpty();
-    }
-
-    @Test
-    void verifiesTheErrorsOfAResumedQueryWithAChosenTopic() {
-        execute("""
-                CREATE QUERY ratios WITH ('topic' = 'chosen', 'partitions' = '4') AS
-                SELECT name, 1 / MOD(COUNT(*) OVER (PARTITION BY name ORDER BY event_time ROWS UNBOUNDED PRECEDING), 2) AS ratio
-                FROM events""");
-        runFeed(5500);
-        log.setWritable("chosen", false);
-        assertFailsAlone("ratios", "denies writes");
-
-        log.setWritable("chosen", true);
-        execute("ALTER QUERY ratios RESUME");
-        runFeed(10_000);
-        assertOutputEqualsReference();
-        // The rows of each of the two keys alternate between a result and an error.
-        int difference = countRecords("chosen") - countRecords("bullpen.errors");
-        assertThat(difference).isBetween(0, 2);
     }
 
     @Test
@@ -499,28 +431,6 @@ class QueryFailureTest extends ClusterFixture {
         assertThat(getCatalog().failures()).isNotEmpty().allMatch(QueryFailure::topicDeleted);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void writesEachRowOnceIfATopicIsCreatedAgainWhileNoWorkerRuns(boolean hasForeignRecord) {
-        simulator.runFor(2000);
-        cluster.getProcess("worker").kill();
-        int deletedCount = countRecords(TOPIC);
-        int partitionCount = log.listOffsets(TOPIC).size();
-        log.deleteTopic(TOPIC);
-        log.ensureTopic(TOPIC, partitionCount);
-        if (hasForeignRecord) {
-            log.appendRecord(new LogPartition(TOPIC, 0), null, null, Map.of());
-        }
-
-        cluster.restartNode("worker");
-        runFeed(10_000);
-        simulator.runFor(3000);
-
-        assertThat(deletedCount).isPositive();
-        assertThat(deletedCount + countRecords(TOPIC) - (hasForeignRecord ? 1 : 0))
-                .isEqualTo(countRecords("bullpen.results.totals"));
-    }
-
     /** The new topic is empty because it has refused every row. */
     @Test
     void recordsNoDeletionOfATopicThatNeverHadARow() {
@@ -546,7 +456,7 @@ class QueryFailureTest extends ClusterFixture {
 
         assertThatThrownBy(() -> executeAfterCompletion("DROP QUERY sums"))
                 .hasStackTraceContaining("cannot write its last results");
-        assertThat(getProgress("sums").formatState()).isEqualTo("failed");
+        assertThat(getState("sums")).isEqualTo("failed");
 
         log.setWritable(TOPIC, true);
         executeAfterCompletion("DROP QUERY sums");
@@ -598,7 +508,7 @@ class QueryFailureTest extends ClusterFixture {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void verifiesAQueryWhoseGapSpansReplacements(int replacementCount) {
-        String sql = getProgress("sums").entry().sql();
+        String sql = getSql("sums");
         cluster.getProcess("worker").delayCommits("bullpen.state", 60_000);
         for (int index = 1; index <= replacementCount; index++) {
             runFeed(1000);
@@ -734,7 +644,7 @@ class QueryFailureTest extends ClusterFixture {
         cluster.startWorker("worker", 2);
         runFeed(8000);
 
-        assertThat(getProgress("sums").explainState()).contains("has no state for node", "of query \"sums\"");
+        assertThat(explainState("sums")).contains("has no state for node", "of query \"sums\"");
         assertThat(countRecords(TOPIC)).isEqualTo(rowCount);
     }
 
@@ -807,19 +717,5 @@ class QueryFailureTest extends ClusterFixture {
             CREATE QUERY minutes WITH ('start' = 'earliest') AS SELECT name, COUNT(*) AS total
             FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' MINUTE))
             GROUP BY name, window_start, window_end""");
-    }
-
-    private void createSums(String name) {
-        execute("""
-                CREATE QUERY %s WITH ('partitions' = '4') AS
-                SELECT name, SUM(CHAR_LENGTH(name)) OVER (PARTITION BY name ORDER BY event_time ROWS UNBOUNDED PRECEDING) AS total
-                FROM events""".formatted(name));
-    }
-
-    private void assertFailsAlone(String query, String expectedCause) {
-        runFeed(5000);
-        assertThat(getProgress(query).formatState()).isEqualTo("failed");
-        assertThat(getProgress(query).explainState()).contains(expectedCause, "RESUME");
-        assertOutputIsCurrent("totals");
     }
 }

@@ -13,6 +13,7 @@ import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.UserEntry;
 import io.bullpen.data.Position;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.faults.fixture.ClusterFixture;
 import io.bullpen.lifecycle.schema.RowEdit;
 import io.bullpen.plan.physical.Ceilings;
 import io.bullpen.plan.physical.StandingQuery;
@@ -25,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class QueryLifecycleTest extends ClusterFixture {
+class QueryLifecycleTest extends ClusterFixture implements ClusterInternals {
     @Test
     void mergesACatchUpDataflowWithoutRestartingOrDelayingThePrimary() {
         startCluster("off");
@@ -85,29 +86,6 @@ class QueryLifecycleTest extends ClusterFixture {
         assertThat(getCatalog().version()).isEqualTo(version + 1);
     }
 
-    /** A RANGE frame needs steps of whole timestamps, but the earlier generation has committed a part of one. */
-    @Test
-    void repeatsNoRowWhenARangeFrameIsAddedDuringAReplay() {
-        int rowCount = 100_000;
-        startCluster("off");
-        for (int index = 0; index < rowCount; index++) {
-            appendEvent(0, 1000);
-        }
-        appendEvent(0, 0);
-        appendEvent(1, 0);
-        simulator.runUntil(() -> countRecords("bullpen.results.totals") > 10_000, 20_000);
-        cluster.getProcess("worker").kill();
-        simulator.runFor(100);
-        assertThat(countRecords("bullpen.results.totals")).isBetween(10_000, rowCount - 1);
-
-        cluster.startWorker("worker", 2);
-        cluster.getProcess("worker").delayRequests("events", 5000);
-        execute("CREATE QUERY ranged AS " + TOTALS.replace("ROWS UNBOUNDED", "RANGE INTERVAL '1' SECOND"));
-        simulator.runFor(8000);
-
-        assertThat(countRecords("bullpen.results.totals")).isEqualTo(rowCount);
-    }
-
     /** The delay shifts the steps of the two dataflows against each other, so that either one is ahead. */
     @ParameterizedTest
     @ValueSource(ints = {0, 30, 60, 90, 120, 150, 180, 210})
@@ -141,43 +119,6 @@ class QueryLifecycleTest extends ClusterFixture {
     }
 
     @Test
-    void reusesTheNameOfAQueryThatWasDroppedAtAStalledWatermark() {
-        startCluster("off");
-        execute("CREATE QUERY other AS " + TOTALS);
-        runFeed(3000);
-        simulator.runFor(3000);
-
-        execute("DROP QUERY other");
-        simulator.runFor(1000);
-        execute("DROP QUERY other PURGE");
-        execute("CREATE QUERY other AS SELECT name FROM events");
-        runFeed(3000);
-
-        assertThat(countRecords("bullpen.results.other")).isPositive();
-        assertOutputEqualsReference();
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"-COUNT(*)", "COUNT(DISTINCT event_time)"})
-    void replacesOverlappingWindowsWithoutAGapOrADuplicate(String total) {
-        String select =
-                " AS SELECT name, window_end, COUNT(*) AS total FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time),"
-                        + " INTERVAL '1' SECOND, INTERVAL '3' SECOND)) GROUP BY name, window_start, window_end";
-        startCluster("off");
-        execute("CREATE QUERY unchanged" + select);
-        execute("CREATE QUERY replaced" + select);
-        runFeed(5000);
-
-        execute("CREATE OR REPLACE QUERY replaced" + select.replace("COUNT(*)", total));
-        runFeed(8000);
-
-        assertOutputEqualsReference();
-        assertThat(countRecords("bullpen.results.replaced"))
-                .isPositive()
-                .isEqualTo(countRecords("bullpen.results.unchanged"));
-    }
-
-    @Test
     void sharesTheWindowStateOfAMergedQueryOnceItIsReplaced() {
         String select =
                 " AS SELECT name, window_end, COUNT(*) FROM HOP(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND,"
@@ -199,27 +140,6 @@ class QueryLifecycleTest extends ClusterFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"'max-state' = '1 B'", "'max-output-rate' = '2'"})
-    void resumesASuspendedQueryWithoutAGap(String limit) {
-        String option = limit.substring(0, limit.indexOf(' '));
-        startCluster("off");
-        execute("CREATE QUERY limited WITH (" + limit + ") AS " + TOTALS);
-        runFeed(10_000);
-
-        assertThat(getProgress("limited").formatState()).isEqualTo("suspended");
-        assertThat(getProgress("limited").explainState()).contains(option);
-        assertOutputEqualsReference();
-        assertThat(countRecords("bullpen.results.limited")).isLessThan(countRecords("bullpen.results.totals"));
-
-        execute("ALTER QUERY limited RESUME WITH (" + option + " = 'unlimited')");
-        runFeed(8000);
-
-        assertThat(getProgress("limited").formatState()).isEqualTo("running");
-        assertOutputEqualsReference();
-        assertThat(countRecords("bullpen.results.limited")).isEqualTo(countRecords("bullpen.results.totals"));
-    }
-
-    @ParameterizedTest
     @CsvSource({"max-state, 1", "max-output-rate, 2"})
     void suspendsAQueryAtTheLoweredCeilingOfItsOwner(String option, long ceiling) {
         startCluster("off");
@@ -231,8 +151,8 @@ class QueryLifecycleTest extends ClusterFixture {
                 .recordChanges(_ -> List.of(owner.withRights(Rights.NONE.withCeilings(ceilings)))));
         runFeed(10_000);
 
-        assertThat(getProgress("limited").formatState()).isEqualTo("suspended");
-        assertThat(getProgress("limited").explainState()).contains(option, "ceiling");
+        assertThat(getState("limited")).isEqualTo("suspended");
+        assertThat(explainState("limited")).contains(option, "ceiling");
         assertThatThrownBy(() -> execute("ALTER QUERY limited RESUME WITH ('%s' = 'unlimited')".formatted(option)))
                 .hasMessageContaining("above the ceiling");
 
@@ -240,7 +160,7 @@ class QueryLifecycleTest extends ClusterFixture {
         execute("ALTER QUERY limited RESUME");
         runFeed(8000);
 
-        assertThat(getProgress("limited").formatState()).isEqualTo("running");
+        assertThat(getState("limited")).isEqualTo("running");
         assertOutputEqualsReference();
     }
 
@@ -254,8 +174,7 @@ class QueryLifecycleTest extends ClusterFixture {
         runFeed(3000);
         assertOutputEqualsReference();
 
-        assertThat(getProgress("joined").explainState())
-                .endsWith("the join with names has dropped 27 rows, with keys such as k1");
+        assertThat(explainState("joined")).endsWith("the join with names has dropped 27 rows, with keys such as k1");
     }
 
     @Test

@@ -4,28 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.faults.promise.QueryReplacementFixture;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.schema.RowEdit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares a replaced query with the query {@code expected}, which has always had the new definition. */
-class QueryReplacementTest extends ClusterFixture {
+class QueryReplacementTest extends QueryReplacementFixture implements ClusterInternals {
     private static final String DOUBLED = TOTALS.replace("COUNT(*)", "SUM(CHAR_LENGTH(name))");
-    private static final String HELD = "SELECT l.name, SECOND(l.event_time) AS total FROM events l ASOF JOIN events r"
-            + " ON l.name = r.name AND l.event_time + INTERVAL '2' SECOND >= r.event_time";
-
-    @BeforeEach
-    void startCluster() {
-        startClusterWithoutQuery("off");
-    }
 
     @Test
     void changesOnlyTheTextAndTheLimitsOfAnUnchangedPlan() {
@@ -44,7 +37,7 @@ class QueryReplacementTest extends ClusterFixture {
         runFeed(2000);
 
         assertThat(getCatalog().nextId()).isEqualTo(before.nextId());
-        assertThat(getProgress("actual").entry().sql()).isEqualTo(respelled);
+        assertThat(getSql("actual")).isEqualTo(respelled);
         assertThat(getProgress("actual").entry().limits().maxStateBytes()).isEqualTo(1 << 30);
         assertOutputEqualsReference();
         assertThat(readResults("actual")).isEqualTo(readResults("expected"));
@@ -101,19 +94,6 @@ class QueryReplacementTest extends ClusterFixture {
         assertThat(getCatalog().dataflows()).hasSize(1);
         assertContinuesAsExpected();
         assertOutputEqualsReference();
-    }
-
-    @Test
-    void omitsNoRowThatAJoinHolds() {
-        runBothDefinitions(HELD, HELD);
-
-        assertThatThrownBy(() -> execute("CREATE OR REPLACE QUERY actual AS " + HELD.replace("'2'", "'1'")))
-                .hasMessageContaining("cannot change the join delay");
-        execute("CREATE OR REPLACE QUERY actual WITH ('state' = 'empty') AS " + HELD);
-        runFeed(8000);
-
-        assertOutputEqualsReference();
-        assertThat(readResults("actual")).isEqualTo(readResults("expected"));
     }
 
     static Stream<String> listQueriesWithBoundedHistory() {
@@ -230,13 +210,6 @@ class QueryReplacementTest extends ClusterFixture {
 
         assertThat(readResults("actual")).contains("{\"name\":\"k0\",\"restarted\":2}");
         assertThat(getProgress("actual").entry().options()).isEmpty();
-    }
-
-    private void runBothDefinitions(String oldSql, String newSql) {
-        execute("CREATE QUERY actual AS " + oldSql);
-        execute("CREATE QUERY expected WITH ('partitioning' = '%s') AS %s"
-                .formatted(newSql.contains("JOIN") ? "key" : "single", newSql));
-        runFeed(6000);
     }
 
     private void assertOutputContinues() {

@@ -7,23 +7,17 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.faults.promise.QuerySuspensionFixture;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares a query that is suspended and resumed with the query {@code expected}, which runs without a limit. */
-class QuerySuspensionTest extends ClusterFixture {
+class QuerySuspensionTest extends QuerySuspensionFixture implements ClusterInternals {
     private static final String BARS = "SELECT name, window_end, COUNT(*) AS total FROM TUMBLE(TABLE events,"
             + " DESCRIPTOR(event_time), INTERVAL '30' SECOND) GROUP BY name, window_start, window_end";
-    private static final String RESUME = "ALTER QUERY actual RESUME WITH ('max-state' = 'unlimited')";
-
-    @BeforeEach
-    void startCluster() {
-        startClusterWithoutQuery("off");
-    }
 
     static Stream<String> listQueries() {
         return Stream.of(
@@ -47,7 +41,7 @@ class QuerySuspensionTest extends ClusterFixture {
         execute(RESUME);
 
         assertResultsAreComplete();
-        assertThat(getProgress("actual").formatState()).isNotEqualTo("suspended");
+        assertThat(getState("actual")).isNotEqualTo("suspended");
         assertThat(getCatalog().dataflows()).hasSize(1);
         assertThat(log.listOffsets(stateTopic)).isEmpty();
     }
@@ -150,22 +144,6 @@ class QuerySuspensionTest extends ClusterFixture {
     }
 
     @Test
-    void resumesAtAStalledWatermark() {
-        execute("CREATE QUERY expected WITH ('partitioning' = 'single') AS " + TOTALS);
-        execute("CREATE QUERY actual AS " + TOTALS);
-        runFeed(6000);
-        simulator.runFor(2000);
-        execute("CREATE OR REPLACE QUERY actual WITH ('max-state' = '1 B') AS " + TOTALS);
-        simulator.runFor(2000);
-        assertThat(getProgress("actual").formatState()).isEqualTo("suspended");
-        expireEvents(30);
-
-        execute(RESUME);
-
-        assertResultsAreComplete();
-    }
-
-    @Test
     void limitsAQueryWhoseReplacementIsPending() {
         String replacement = BARS.replace("COUNT(*)", "MAX(event_time)").replace("'30'", "'10'");
         execute("CREATE QUERY actual WITH ('max-state' = '1 MB') AS " + BARS);
@@ -176,7 +154,7 @@ class QuerySuspensionTest extends ClusterFixture {
         appendLargeKeys();
         runFeedWithCurrentOutput("unrelated", 4000);
 
-        assertThat(getProgress("actual").formatState()).isEqualTo("suspended");
+        assertThat(getState("actual")).isEqualTo("suspended");
 
         assertThat(getStateBytes()).isZero();
         execute("CREATE QUERY expected WITH ('start' = 'earliest') AS " + replacement);
@@ -195,10 +173,10 @@ class QuerySuspensionTest extends ClusterFixture {
     }
 
     private void exceedLimit() {
-        assertThat(getProgress("actual").formatState()).isEqualTo("running");
+        assertThat(getState("actual")).isEqualTo("running");
         appendLargeKeys();
         runFeed(4000);
-        assertThat(getProgress("actual").formatState()).isEqualTo("suspended");
+        assertThat(getState("actual")).isEqualTo("suspended");
     }
 
     private void appendLargeKeys() {
@@ -211,11 +189,5 @@ class QuerySuspensionTest extends ClusterFixture {
         return getProgress("actual").progress().tasks().stream()
                 .mapToLong(task -> task.metrics().get(TaskMetric.STATE_BYTES))
                 .sum();
-    }
-
-    private void assertResultsAreComplete() {
-        runFeed(25_000);
-        simulator.runFor(1000);
-        assertThat(readResults("actual")).isNotEmpty().isEqualTo(readResults("expected"));
     }
 }

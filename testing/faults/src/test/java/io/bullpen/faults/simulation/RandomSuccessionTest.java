@@ -2,6 +2,7 @@ package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.faults.fixture.SuccessionFixture;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -10,7 +11,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Applies seeded sequences of replacements, resets, suspensions, failures and resumptions to unions and joins. */
-class RandomSuccessionTest extends SuccessionFixture {
+class RandomSuccessionTest extends SuccessionFixture implements ClusterInternals {
     private static final List<Integer> WINDOW_SECONDS = List.of(1, 2, 3, 4, 6, 12);
 
     static IntStream listSeeds() {
@@ -63,7 +64,7 @@ class RandomSuccessionTest extends SuccessionFixture {
             if (isSuspended()) {
                 executeWithRetries(RESUME);
             } else {
-                replaceQuery(getProgress("actual").entry().sql());
+                replaceQuery(getSql("actual"));
             }
             runFeed(hasLimitedVersion() ? 30_000 : 0);
         } while (isSuspended());
@@ -72,7 +73,7 @@ class RandomSuccessionTest extends SuccessionFixture {
     private boolean hasLimitedVersion() {
         return getCatalog().queries().values().stream()
                 .anyMatch(entry -> Long.valueOf(1).equals(entry.limits().maxOutputRate())
-                        && entry.endNanos() > getProgress("actual").progress().getCommittedNanos());
+                        && entry.endNanos() > getCommittedNanos("actual"));
     }
 
     private static String drawDefinition(Random random, int branchCount, int delaySeconds) {

@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.cluster.control.RecentOffsets;
+import io.bullpen.faults.fixture.ClusterFixture;
 import org.junit.jupiter.api.Test;
 
-class RecentOffsetsTest extends ClusterFixture {
+class RecentOffsetsTest extends ClusterFixture implements ClusterInternals {
     @Test
     void keepsTheMarksOfRecentCheckpoints() {
         startCluster("off");

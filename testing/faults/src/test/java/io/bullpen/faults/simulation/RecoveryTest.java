@@ -8,6 +8,7 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.coordinator.Coordinator;
+import io.bullpen.faults.fixture.ClusterFixture;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The table {@code other} reads the same topic as {@code events}, in a dataflow of its own. */
-class RecoveryTest extends ClusterFixture {
+class RecoveryTest extends ClusterFixture implements ClusterInternals {
     @BeforeEach
     void startTwoDataflows() {
         startCluster("off");
@@ -97,8 +98,8 @@ class RecoveryTest extends ClusterFixture {
         int unrelatedGeneration = getGenerationNumber("names");
         runFeed(70_000);
 
-        assertThat(getProgress("totals").formatState()).isEqualTo("failing");
-        assertThat(getProgress("totals").explainState()).contains("times in a row", "bullpen.late.events");
+        assertThat(getState("totals")).isEqualTo("failing");
+        assertThat(explainState("totals")).contains("times in a row", "bullpen.late.events");
         assertThat(getGenerationNumber("totals")).isLessThan(18);
         assertThat(getGenerationNumber("names")).isEqualTo(unrelatedGeneration);
         assertOutputIsCurrent("names");

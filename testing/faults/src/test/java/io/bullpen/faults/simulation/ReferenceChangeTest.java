@@ -3,13 +3,14 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.faults.fixture.CatchUpFixture;
 import io.bullpen.lifecycle.schema.RowEdit;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The query {@code batch} has deferred revision 1 of a reference table, because its stream is a day ahead. */
-class ReferenceChangeTest extends CatchUpFixture {
+class ReferenceChangeTest extends CatchUpFixture implements ClusterInternals {
     @BeforeEach
     void deferChange() {
         startClusterWithoutQuery("off");
@@ -79,8 +80,8 @@ class ReferenceChangeTest extends CatchUpFixture {
         runFeed(3000);
         setRevision("r2");
         runFeed(30_000);
-        assertThat(getProgress("limited").formatState()).isEqualTo("suspended");
-        long committedNanos = getProgress("other").progress().getCommittedNanos();
+        assertThat(getState("limited")).isEqualTo("suspended");
+        long committedNanos = getCommittedNanos("other");
 
         setRevision("r3");
 
@@ -91,13 +92,12 @@ class ReferenceChangeTest extends CatchUpFixture {
     @Test
     void appliesAChangeAtTheCurrentTimeWhileItsOnlyReaderResumes() {
         execute("CREATE QUERY other AS SELECT name FROM events");
-        execute("CREATE OR REPLACE QUERY live WITH ('max-output-rate' = '1') AS "
-                + getProgress("live").entry().sql());
+        execute("CREATE OR REPLACE QUERY live WITH ('max-output-rate' = '1') AS " + getSql("live"));
         execute("DROP QUERY batch");
         runFeed(3000);
         setRevision("r2");
         runFeed(30_000);
-        long committedNanos = getProgress("other").progress().getCommittedNanos();
+        long committedNanos = getCommittedNanos("other");
         execute("ALTER QUERY live RESUME WITH ('max-output-rate' = 'unlimited')");
 
         setRevision("r3");

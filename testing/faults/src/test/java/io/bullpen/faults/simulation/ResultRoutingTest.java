@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.faults.promise.ResultRoutingFixture;
 import io.bullpen.plan.table.SourcePartitioning;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -18,22 +18,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Replaces queries on a table with {@code 'partitioned-by'}. The verifier requires each key to stay in one partition. */
-class ResultRoutingTest extends ClusterFixture {
+class ResultRoutingTest extends ResultRoutingFixture {
     private static final SourcePartitioning PARTITIONING =
             new SourcePartitioning(0, SourcePartitioning.Partitioner.MURMUR2, 2);
     private static final String BARS =
             "SELECT %s AS label, COUNT(*) AS total FROM TUMBLE(TABLE %s, DESCRIPTOR(event_time),"
                     + " INTERVAL '1' SECOND) GROUP BY %1$s, window_start, window_end";
     private static final String PLAIN = BARS.formatted("name", "keyed");
-
-    @BeforeEach
-    void createPartitionedTable() {
-        startClusterWithoutQuery("off");
-        log.ensureTopic("keyed", 2);
-        execute("""
-                CREATE TABLE keyed (name VARCHAR, event_time TIMESTAMP(3), WATERMARK FOR event_time AS event_time - INTERVAL '0.2' SECOND)
-                WITH ('topic' = 'keyed', 'format' = 'json', 'partitioned-by' = 'name')""");
-    }
 
     static Stream<Arguments> listChanges() {
         String union = "WITH u AS (SELECT * FROM keyed UNION ALL SELECT * FROM keyed) " + BARS.formatted("name", "u");
@@ -96,19 +87,6 @@ class ResultRoutingTest extends ClusterFixture {
 
         assertOutputEqualsReference();
         assertThat(log.listOffsets("bullpen.results.bars")).allMatch(offsets -> offsets.end() > 10);
-    }
-
-    @Test
-    void acceptsAReplacementThatReordersItsKeyColumns() {
-        String counts = "SELECT name, CHAR_LENGTH(name) AS name_length, COUNT(*) AS row_count"
-                + " FROM TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND)"
-                + " GROUP BY window_start, window_end, ";
-        execute("CREATE QUERY bars WITH ('partitions' = '2') AS " + counts + "name, CHAR_LENGTH(name)");
-        String reordered = counts + "CHAR_LENGTH(name), name";
-
-        execute("CREATE OR REPLACE QUERY bars WITH ('state' = 'empty') AS " + reordered);
-
-        assertThat(getProgress("bars").entry().sql()).isEqualTo(reordered);
     }
 
     private void runKeyedFeed() {

@@ -14,36 +14,20 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.PartitionFetch;
-import io.bullpen.environment.log.StoredBatch;
 import io.bullpen.expectation.ExpectedFailure;
+import io.bullpen.faults.promise.RetentionFixture;
 import java.lang.reflect.Proxy;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RetentionTest extends ClusterFixture {
-    private static final String ARCHIVE_TOPIC = "bullpen.archive.2";
-    private static final long WEEK_MILLIS = Duration.ofDays(7).toMillis();
+class RetentionTest extends RetentionFixture implements ClusterInternals {
     private static final String RESULT_TOPIC = "bullpen.results.totals";
-
-    /** A reader of this heap stops fetching a partition at about 8,000 waiting rows. */
-    RetentionTest() {
-        super(1 << 24);
-    }
-
-    @BeforeEach
-    void runUntilCheckpointed() {
-        startCluster("off");
-        runFeed(5000);
-    }
 
     @Test
     void confirmsOnlyTheReadPositionsThatRetentionHasKept() {
@@ -125,28 +109,6 @@ class RetentionTest extends ClusterFixture {
     }
 
     @Test
-    void copiesNothingWhileTheFeedRuns() {
-        log.setRetention("events", 30_000);
-        runFeed(60_000);
-
-        assertThat(log.listOffsets(ARCHIVE_TOPIC)).isEmpty();
-    }
-
-    @Test
-    void deletesCopiesThatNoReplayNeeds() {
-        simulator.runFor(10_000);
-        assertThat(countRecords(ARCHIVE_TOPIC)).as("two blocks and the summary").isEqualTo(3);
-
-        restartNodes();
-        runFeed(15_000);
-        assertThat(countRecords(ARCHIVE_TOPIC)).isOne();
-
-        execute("DROP QUERY totals");
-        simulator.runFor(5000);
-        assertThat(log.listOffsets(ARCHIVE_TOPIC)).isEmpty();
-    }
-
-    @Test
     void replacesTheCopiesOfTruncatedRecords() {
         cluster.getProcess("worker").kill();
         runFeed(15_000);
@@ -158,22 +120,6 @@ class RetentionTest extends ClusterFixture {
         runFeed(10_000);
 
         assertNothingIsLost();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {10, 49})
-    void failsIfTheCopiesReplaceRecordsThatWereRead(int truncatedOffset) {
-        simulator.runFor(2000);
-        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
-        log.truncateRecords(new LogPartition("events", 0), truncatedOffset);
-        log.truncateRecords(new LogPartition("events", 1), truncatedOffset);
-        runFeed(10_000);
-        cluster.restartNode("coordinator");
-        expireSourceAfter(30_000);
-        cluster.restartNode("worker");
-        runFeed(10_000);
-
-        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
     }
 
     @ParameterizedTest
@@ -203,23 +149,8 @@ class RetentionTest extends ClusterFixture {
         appendBid();
         runFeed(2000);
 
-        assertThat(getProgress("names").formatState()).isEqualTo("running");
+        assertThat(getState("names")).isEqualTo("running");
         assertNothingIsLost();
-    }
-
-    @Test
-    void limitsTheDecompressedSizeOfATransaction() {
-        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
-        String name = "x".repeat(100_000);
-        IntStream.range(0, 200).forEach(_ -> appendEvent(0, name, 0));
-        cluster.restartNode("coordinator");
-        simulator.runFor(30_000);
-
-        Map<Long, Integer> bytesByTransaction =
-                log.readCommitted(new LogPartition(ARCHIVE_TOPIC, 1), 0).batches().stream()
-                        .collect(Collectors.toMap(StoredBatch::producerId, StoredBatch::byteCount, Integer::sum));
-        assertThat(bytesByTransaction.values()).allMatch(byteCount -> byteCount < 5 << 20);
-        assertThat(bytesByTransaction.values().stream().reduce(0, Integer::sum)).isGreaterThan(20_000_000);
     }
 
     @Test
@@ -245,28 +176,6 @@ class RetentionTest extends ClusterFixture {
         runFeed(15_000);
 
         assertNothingIsLost();
-    }
-
-    @Test
-    void doesNotCopyALargeBacklogThatIsFarFromExpiry() {
-        log.declareRetention("events", WEEK_MILLIS);
-        cluster.getProcess("worker").kill();
-        LogPartition partition = new LogPartition("events", 0);
-        IntStream.range(0, 1_000_001).forEach(_ -> log.appendRecord(partition, null, null, Map.of()));
-        simulator.runFor(20_000);
-
-        assertThat(log.listOffsets(ARCHIVE_TOPIC)).isEmpty();
-    }
-
-    @Test
-    void copiesALargeBacklogOnceTheStallHasLasted() {
-        log.declareRetention("events", WEEK_MILLIS);
-        cluster.getProcess("worker").kill();
-        LogPartition partition = new LogPartition("events", 0);
-        IntStream.range(0, 1_000_001).forEach(_ -> log.appendRecord(partition, null, null, Map.of()));
-
-        assertThat(simulator.runUntil(() -> !log.listOffsets(ARCHIVE_TOPIC).isEmpty(), 140_000))
-                .isTrue();
     }
 
     @Test
@@ -380,7 +289,7 @@ class RetentionTest extends ClusterFixture {
         appendBid();
         runFeed(2000);
 
-        assertThat(getProgress("names").formatState()).isEqualTo("running");
+        assertThat(getState("names")).isEqualTo("running");
         assertNothingIsLost();
     }
 
@@ -511,15 +420,6 @@ class RetentionTest extends ClusterFixture {
     }
 
     @Test
-    void copiesNothingWhileTheFeedRunsWithoutACoordinator() {
-        log.enforceRetention("events", 30_000, -1);
-        cluster.getProcess("coordinator").kill();
-        runFeed(60_000);
-
-        assertThat(log.listOffsets(ARCHIVE_TOPIC)).isEmpty();
-    }
-
-    @Test
     void keepsTheRecordsBeforeABurstOfLargeOnesThatFollowsSmallOnes() {
         execute("ALTER TABLE events SET ('checkpoint-interval' = '1 h')");
         log.enforceRetention("events", WEEK_MILLIS, 1_000_000);
@@ -533,17 +433,6 @@ class RetentionTest extends ClusterFixture {
         runFeed(15_000);
 
         assertNothingIsLost();
-    }
-
-    @Test
-    void copiesALargeBacklogAtOnceUnderASizeLimit() {
-        cluster.getProcess("worker").kill();
-        LogPartition partition = new LogPartition("events", 0);
-        IntStream.range(0, 1_000_001).forEach(_ -> log.appendRecord(partition, null, null, Map.of()));
-        log.enforceRetention("events", WEEK_MILLIS, 1L << 30);
-
-        assertThat(simulator.runUntil(() -> !log.listOffsets(ARCHIVE_TOPIC).isEmpty(), 20_000))
-                .isTrue();
     }
 
     @Test
@@ -569,36 +458,6 @@ class RetentionTest extends ClusterFixture {
         runFeed(40_000);
 
         assertNothingIsLost();
-    }
-
-    @Test
-    void failsIfARestoredBrokerHasReplacedRecordsThatWereRead() {
-        restoreAndRefillSource();
-        restartNodes();
-        runFeed(15_000);
-        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
-
-        execute("ALTER TABLE events RESUME AFTER GAP");
-        runFeed(MAX_FUTURE_SKEW_MILLIS + 10_000);
-        assertOutputIsCurrent("totals");
-    }
-
-    @Test
-    @ExpectedFailure(bug = "N87", message = "but was: \"running\"")
-    void failsIfTheReplacedRecordsOfARestoredBrokerHaveExpired() {
-        restoreAndRefillSource();
-        cluster.restartNode("coordinator");
-        expireSourceAfter(30_000);
-        cluster.restartNode("worker");
-        runFeed(10_000);
-
-        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
-    }
-
-    private void restoreAndRefillSource() {
-        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
-        log.restoreBackup(new LogPartition("events", 0), 10);
-        runFeed(10_000);
     }
 
     private ArchiveTopic createArchive() {
@@ -628,18 +487,8 @@ class RetentionTest extends ClusterFixture {
         return ByteSlice.ofUtf8("{\"name\":\"t%d\",\"event_time\":%1$d}".formatted(simulator.getEpochMillis()));
     }
 
-    private void expireSourceAfter(int durationMillis) {
-        simulator.runFor(durationMillis);
-        log.expireRecords("events");
-    }
-
-    private void restartNodes() {
-        cluster.listNodes().forEach(node -> cluster.getProcess(node).kill());
-        cluster.listNodes().forEach(cluster::restartNode);
-    }
-
     private void assertNothingIsLost() {
-        assertThat(getProgress("totals").formatState()).isEqualTo("running");
+        assertThat(getState("totals")).isEqualTo("running");
         assertOutputEqualsReference(new SimulatedStore(log, /* includesExpired= */ true));
     }
 }

@@ -4,37 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.DataflowEntry;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.faults.promise.SeveralStreamsFixture;
 import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The query {@code spreads} joins {@code events} to {@code quotes}, and is the first to read either. */
-class SeveralStreamsTest extends ClusterFixture {
-    private static final String SPREADS = """
-            SELECT e.name, e.event_time, q.bid FROM events e ASOF LEFT JOIN quotes q
-            ON e.name = q.name AND e.event_time >= q.quote_time""";
-
+class SeveralStreamsTest extends SeveralStreamsFixture implements ClusterInternals {
     /** More rows than the reader of one partition buffers. */
     private static final int BACKLOG_ROW_COUNT = 20_000;
-
-    SeveralStreamsTest() {
-        super(1 << 24);
-    }
-
-    @BeforeEach
-    void startJoin() {
-        startClusterWithoutQuery("off");
-        log.ensureTopic("quotes", 3);
-        execute("""
-                CREATE TABLE quotes (quote_time TIMESTAMP(3), name VARCHAR, bid BIGINT, WATERMARK FOR quote_time AS quote_time - INTERVAL '0.3' SECOND)
-                WITH ('connector' = 'kafka', 'topic' = 'quotes', 'format' = 'json')""");
-        execute("CREATE QUERY spreads AS " + SPREADS);
-    }
 
     @Test
     void sharesOneDataflowAmongQueriesWithTheSameStreams() {
@@ -58,7 +36,7 @@ class SeveralStreamsTest extends ClusterFixture {
     void leavesTheStreamThatIsAheadInTheLog() {
         stallJoin();
 
-        assertThat(getProgress("spreads").explainState()).contains("ALTER TABLE \"quotes\" ADVANCE WATERMARK");
+        assertThat(explainState("spreads")).contains("ALTER TABLE \"quotes\" ADVANCE WATERMARK");
         assertThat(getProgress("spreads").progress().listPartitions())
                 .filteredOn(partition -> partition.table().equals("events"))
                 .allMatch(partition -> partition.nextOffset() < BACKLOG_ROW_COUNT);
@@ -214,38 +192,6 @@ class SeveralStreamsTest extends ClusterFixture {
     }
 
     @Test
-    void namesTheStreamInAnErrorRecord() {
-        execute("CREATE QUERY failing AS " + SPREADS + " AND 1 / (q.bid - q.bid) > 0 WHERE CAST(e.name AS INT) > 0");
-        runBothFeeds(5000);
-
-        assertThat(readRecords("bullpen.errors", record -> record.getValue().decodeUtf8()))
-                .map(error -> error.replaceAll(".*\"reason\":\"([^\"]*).*\"table\":\"([^\"]*).*", "$2: $1"))
-                .containsOnly("quotes: division by zero", "events: invalid cast");
-        assertOutputEqualsReference();
-    }
-
-    @Test
-    void mergesIntoAPrimaryThatHasNeitherQueriesNorSideOutputs() {
-        runBothFeeds(3000);
-        execute("CREATE QUERY recent AS " + TOTALS);
-        execute("CREATE QUERY totals WITH ('start' = 'earliest') AS " + TOTALS);
-        execute("DROP QUERY recent");
-        runBothFeeds(10_000);
-
-        assertOutputIsCurrent("totals");
-        assertOutputEqualsReference();
-    }
-
-    @Test
-    void advancesAnIdleStreamThatHasNeverHadARecord() {
-        execute("ALTER TABLE quotes SET ('idle-timeout' = '1 s')");
-        runFeed(8000);
-
-        assertOutputIsCurrent("spreads");
-        assertOutputEqualsReference();
-    }
-
-    @Test
     void followsAddedPartitionsAndColumns() {
         runBothFeeds(3000);
         log.ensureTopic("quotes", 4);
@@ -255,25 +201,6 @@ class SeveralStreamsTest extends ClusterFixture {
         assertThat(getCatalog().getStream("quotes").partitionCount()).isEqualTo(4);
         assertOutputIsCurrent("spreads");
         assertOutputEqualsReference();
-    }
-
-    @Test
-    void keepsOldQuotesThroughAReplacement() {
-        appendQuote(0, "rare", 0);
-        runBothFeeds(5000);
-        execute("CREATE OR REPLACE QUERY spreads AS " + SPREADS.replace(">=", ">"));
-        runBothFeeds(15_000);
-        appendEvent(0, "rare", 0);
-        runBothFeeds(3000);
-
-        assertThat(readResults("spreads"))
-                .filteredOn(row -> row.contains("rare"))
-                .singleElement()
-                .asString()
-                .doesNotContain("null");
-        assertOutputEqualsReference();
-        assertThatThrownBy(() -> execute("CREATE OR REPLACE QUERY spreads AS " + TOTALS))
-                .hasMessageContaining("from events and quotes to events");
     }
 
     @Test
@@ -291,53 +218,6 @@ class SeveralStreamsTest extends ClusterFixture {
         assertOutputEqualsReference(new SimulatedStore(log, /* includesExpired= */ true));
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"events", "quotes"})
-    void resumesEveryFailedQueryAfterOneTopicWasReplaced(String table) {
-        execute("CREATE QUERY totals AS " + TOTALS);
-        execute("CREATE QUERY bids AS SELECT bid FROM quotes");
-        runBothFeeds(5000);
-        log.deleteTopic("quotes");
-        log.ensureTopic("quotes", 3);
-        runBothFeeds(10_000);
-        assertThat(getProgress("spreads").formatState()).isEqualTo("failed");
-        assertOutputIsCurrent("totals");
-        assertThat(countRecords("bullpen.late.events")).isEqualTo(2);
-
-        execute("ALTER TABLE %s RESUME AFTER GAP".formatted(table));
-        runBothFeeds(MAX_FUTURE_SKEW_MILLIS + 10_000);
-
-        List.of("spreads", "bids", "totals").forEach(this::assertOutputIsCurrent);
-        assertThat(countRecords("bullpen.late.events")).isEqualTo(3);
-        assertThat(countRecords("bullpen.late.quotes")).isEqualTo(3);
-        assertOutputEqualsReference();
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"events", "quotes"})
-    void refusesANewDataflowOnlyOnTheStreamWhoseTruncationHasFailedAJoin(String truncatedTable) {
-        runBothFeeds(10_000);
-        cluster.getProcess("worker").kill();
-        log.truncateRecords(new LogPartition(truncatedTable, 0), 10);
-        for (int index = 0; index < 300; index++) {
-            appendEvent(0, "new", 0);
-        }
-        cluster.restartNode("worker");
-        runBothFeeds(15_000);
-        assertThat(getProgress("spreads").formatState()).isEqualTo("failed");
-        String statement =
-                "CREATE QUERY names WITH ('start' = '2027-01-08 00:00:12') AS SELECT name FROM events WHERE name = 'new'";
-
-        if (truncatedTable.equals("events")) {
-            assertThatThrownBy(() -> execute(statement)).hasMessageContaining("RESUME AFTER GAP");
-            execute("ALTER TABLE events RESUME AFTER GAP");
-        }
-        execute(statement);
-        runBothFeeds(10_000);
-
-        assertThat(readResults("names")).hasSize(300);
-    }
-
     /** Leaves a late event behind a backlog, which the join does not read while there are no quotes. */
     private void stallJoin() {
         runBothFeeds(3000);
@@ -347,25 +227,5 @@ class SeveralStreamsTest extends ClusterFixture {
         }
         appendEvent(0, 5000);
         runFeed(3000);
-    }
-
-    /** Appends to each partition every 100 ms, and one late record to each stream. */
-    private void runBothFeeds(int durationMillis) {
-        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
-            for (int partition = 0; partition < log.listOffsets("quotes").size(); partition++) {
-                appendQuote(partition, "k" + partition % 2, 0);
-            }
-            runFeed(100);
-            if (elapsedMillis == 1000) {
-                appendEvent(1, 5000);
-                appendQuote(1, "k0", 5000);
-            }
-        }
-    }
-
-    private void appendQuote(int partition, String name, long ageMillis) {
-        String row = "{\"name\":\"%s\",\"bid\":%d,\"quote_time\":%d}"
-                .formatted(name, simulator.getRandom().nextInt(100), simulator.getEpochMillis() - ageMillis);
-        log.appendRecord(new LogPartition("quotes", partition), null, ByteSlice.ofUtf8(row), Map.of());
     }
 }

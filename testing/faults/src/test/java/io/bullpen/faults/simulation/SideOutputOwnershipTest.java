@@ -6,6 +6,7 @@ import io.bullpen.catalog.DataflowChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.faults.fixture.CatchUpFixture;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Each row names its stream, partition and offset, so the results show which offsets a query has read. The checks use those,
  * and no offset or cut from the catalog.
  */
-class SideOutputOwnershipTest extends CatchUpFixture {
+class SideOutputOwnershipTest extends CatchUpFixture implements ClusterInternals {
     private static final List<String> STREAMS = List.of("events", "quotes");
     private static final List<String> QUERIES = List.of(
             "SELECT name FROM events",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bullpen.catalog.Generation;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.Column;
+import io.bullpen.faults.fixture.ClusterFixture;
 import io.bullpen.session.status.ActivityViews;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.simulation.SimulatedCpu;
@@ -17,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The active copy starts on the workers "a" and "b". A standby starts on "c" and "d", if they exist. */
-class SlowWorkerTest extends ClusterFixture {
+class SlowWorkerTest extends ClusterFixture implements ClusterInternals {
     private static final int ACTION_MICROS = 500;
     private static final int FOREVER_MILLIS = 600_000;
 
@@ -217,7 +218,7 @@ class SlowWorkerTest extends ClusterFixture {
         runFeed(20_000);
 
         assertThat(listCopies()).containsExactly(Set.of("a", "large"));
-        assertThat(getProgress("totals").explainState())
+        assertThat(explainState("totals"))
                 .startsWith("worker large at large runs at 35% of the speed of the other workers");
     }
 

@@ -5,23 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.QueryException;
+import io.bullpen.faults.promise.SourceOutageFixture;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The Kafka cluster of table {@code remote} does not answer, which must not affect table {@code events}. */
-class SourceOutageTest extends ClusterFixture {
-    @BeforeEach
-    void createTables() {
-        startCluster("off");
-        log.ensureTopic("remote", 1);
-        execute("""
-                CREATE TABLE remote (ts TIMESTAMP(3), WATERMARK FOR ts AS ts)
-                WITH ('topic' = 'remote', 'format' = 'json')""");
-        runFeed(3000);
-    }
-
+class SourceOutageTest extends SourceOutageFixture implements ClusterInternals {
     @Test
     void noticesANewPartitionOfAnotherTable() {
         log.suspendLookups("remote", 60_000);
@@ -66,33 +56,6 @@ class SourceOutageTest extends ClusterFixture {
         }
 
         assertThat(slow).isCompleted();
-    }
-
-    @Test
-    void runsOtherStatementsWhileOneWaitsForItsSource() {
-        log.suspendLookups("remote", 60_000);
-        var _ = cluster.executeStatement("ALTER TABLE remote ADVANCE WATERMARK TO TIMESTAMP '2027-01-01'");
-        CompletableFuture<?> creation = cluster.executeStatement("CREATE QUERY names AS SELECT name FROM events");
-
-        runFeed(10_000);
-
-        assertThat(creation).as("statement on the healthy table").isCompleted();
-    }
-
-    @Test
-    void completesAnOvertakenStatementBeforeTheNextOnItsObject() {
-        log.suspendLookups("remote", 20_000);
-        CompletableFuture<?> creation = cluster.executeStatement("CREATE QUERY times AS SELECT ts FROM remote");
-        CompletableFuture<?> duplicate = cluster.executeStatement("CREATE QUERY times AS SELECT name FROM events");
-
-        execute("CREATE QUERY names AS SELECT name FROM events");
-        assertThat(duplicate).isNotDone();
-        runFeed(25_000);
-
-        assertThat(creation).isCompleted();
-        assertThat(duplicate.exceptionNow()).hasMessageContaining("already exists");
-        assertOutputIsCurrent("names");
-        assertOutputEqualsReference();
     }
 
     @Test

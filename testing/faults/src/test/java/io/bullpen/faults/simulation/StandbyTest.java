@@ -8,6 +8,7 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.Transport;
+import io.bullpen.faults.fixture.ClusterFixture;
 import io.bullpen.simulation.SimulatedProcess;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -20,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The active copy starts on "worker", and the standby on "spare". */
-class StandbyTest extends ClusterFixture {
+class StandbyTest extends ClusterFixture implements ClusterInternals {
     @BeforeEach
     void startCopies() {
         cluster.getNetwork().setLinkTimeoutMillis(1);
@@ -257,7 +258,7 @@ class StandbyTest extends ClusterFixture {
 
         runFeedWithCurrentOutput("totals", 500);
         runFeed(2500);
-        assertThat(getProgress("totals").formatState()).isEqualTo("recovering");
+        assertThat(getState("totals")).isEqualTo("recovering");
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.expectation.ExpectedFailure;
+import io.bullpen.faults.fixture.ClusterFixture;
 import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.session.SqlEngine;
 import io.bullpen.session.status.Problem;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** What {@code SHOW QUERIES} and the console's overview say about each kind of problem. */
-class StatusTest extends ClusterFixture {
+class StatusTest extends ClusterFixture implements ClusterInternals {
     @BeforeEach
     void startFeed() {
         startCluster("off");
@@ -43,7 +44,7 @@ class StatusTest extends ClusterFixture {
             assertThat(listProblems()).allMatch(problem -> problem.startsWith("Kafka has not"));
         }
 
-        assertThat(getProgress("totals").formatState()).isEqualTo("stalled");
+        assertThat(getState("totals")).isEqualTo("stalled");
         assertReports("totals", "Kafka has not answered the coordinator for 9 s");
         runFeed(6000);
         assertThat(listProblems()).isEmpty();
@@ -90,7 +91,7 @@ class StatusTest extends ClusterFixture {
         cluster.getProcess("worker").delayCommits("bullpen.output", 20_000);
         runFeed(5000);
 
-        assertThat(getProgress("totals").formatState()).isEqualTo("stalled");
+        assertThat(getState("totals")).isEqualTo("stalled");
         assertReports("totals", "Kafka has not completed a commit");
     }
 
@@ -104,9 +105,7 @@ class StatusTest extends ClusterFixture {
         simulator.runFor(1000);
 
         assertReports("totals", "50 of the last 150 records of events went to its rejected topic");
-        assertThat(getProgress("totals").explainState())
-                .containsPattern("event.time")
-                .doesNotContain("ADVANCE");
+        assertThat(explainState("totals")).containsPattern("event.time").doesNotContain("ADVANCE");
         runFeed(125_000);
         assertThat(listProblems()).isEmpty();
     }
@@ -127,7 +126,7 @@ class StatusTest extends ClusterFixture {
         runFeed(4000);
 
         assertReports("casts", "rows to evaluation errors such as invalid cast");
-        assertThat(getProgress("totals").explainState()).isNull();
+        assertThat(explainState("totals")).isNull();
     }
 
     @Test
@@ -201,7 +200,7 @@ class StatusTest extends ClusterFixture {
     void suggestsStatementThatResumesSuspendedQuery() {
         execute("CREATE QUERY \"Limited-1\" WITH ('max-output-rate' = '1') AS SELECT name FROM events");
         runFeed(5000);
-        assertThat(getProgress("Limited-1").formatState()).isEqualTo("suspended");
+        assertThat(getState("Limited-1")).isEqualTo("suspended");
 
         execute(getViews().listProblems().getFirst().remedy());
         runFeed(20_000);
@@ -277,7 +276,7 @@ class StatusTest extends ClusterFixture {
     }
 
     private void assertReports(String query, String expectedText) {
-        assertThat(getProgress(query).explainState()).contains(expectedText);
+        assertThat(explainState(query)).contains(expectedText);
         assertThat(listProblems()).anyMatch(problem -> problem.contains(expectedText));
     }
 }

@@ -13,6 +13,7 @@ import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointStore;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.faults.promise.StorageFaultFixture;
 import io.bullpen.simulation.SimulatedLog;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,15 +21,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.zip.CRC32C;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class StorageFaultTest extends ClusterFixture {
-    private static final List<String> WORKERS = List.of("worker", "second");
+class StorageFaultTest extends StorageFaultFixture implements ClusterInternals {
     private static final int DATAFLOW_ID = 2;
     private static final String CHECKPOINT_TOPIC = Namespace.DEFAULT.getCheckpointTopic(DATAFLOW_ID);
     private static final LogPartition POSITIONS = Namespace.DEFAULT.getPositionPartition(DATAFLOW_ID);
@@ -55,18 +54,6 @@ class StorageFaultTest extends ClusterFixture {
             value.writeBytes(body, 0, body.length);
             log.appendRecord(partition, ByteSlice.ofUtf8(key), value.toSlice(), Map.of());
         }
-    }
-
-    /** Each task stores its own read positions, so there are two. */
-    @Override
-    void startWorkers() {
-        WORKERS.forEach(worker -> cluster.startWorker(worker, 1));
-    }
-
-    @BeforeEach
-    void runUntilCheckpointed() {
-        startCluster("off");
-        runFeed(5000);
     }
 
     @Test
@@ -132,21 +119,6 @@ class StorageFaultTest extends ClusterFixture {
         execute("ALTER TABLE events ADVANCE WATERMARK TO TIMESTAMP '2027-01-08 00:00:15'");
 
         assertRecoveryFails("source records are no longer available", partition + " was truncated at offset 65");
-    }
-
-    @Test
-    void continuesWhenOnlyUnreadRecordsAreTruncated() {
-        killWorkers();
-        runFeed(1000);
-        log.truncateRecords(new LogPartition("events", 1), 50);
-        WORKERS.forEach(cluster::restartNode);
-        runFeed(5000);
-        killWorkers();
-        WORKERS.forEach(cluster::restartNode);
-        runFeed(5000);
-
-        assertThat(getProgress("totals").formatState()).isEqualTo("running");
-        assertOutputEqualsReference();
     }
 
     /** The new leader must neither create the topic again, nor hide the loss by its copies. */
@@ -277,10 +249,6 @@ class StorageFaultTest extends ClusterFixture {
         assertOutputEqualsReference();
     }
 
-    private void killWorkers() {
-        WORKERS.forEach(worker -> cluster.getProcess(worker).kill());
-    }
-
     private int findWriterTask() {
         List<OffsetRange> outputs = log.listOffsets("bullpen.results.totals");
         int usedOutput = outputs.indexOf(Collections.max(outputs, Comparator.comparingLong(OffsetRange::end)));
@@ -294,8 +262,8 @@ class StorageFaultTest extends ClusterFixture {
         WORKERS.forEach(cluster::restartNode);
         runFeed(10_000);
 
-        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
-        assertThat(getProgress("totals").explainState()).contains(expectedTexts);
+        assertThat(getState("totals")).isEqualTo("failed");
+        assertThat(explainState("totals")).contains(expectedTexts);
         assertThat(countRecords("bullpen.results.totals")).isEqualTo(rowCount);
         execute("DROP QUERY totals");
         assertThat(getCatalog().dataflows()).isEmpty();

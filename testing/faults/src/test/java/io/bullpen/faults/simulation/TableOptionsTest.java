@@ -3,10 +3,11 @@ package io.bullpen.faults.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.faults.fixture.ClusterFixture;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import org.junit.jupiter.api.Test;
 
-class TableOptionsTest extends ClusterFixture {
+class TableOptionsTest extends ClusterFixture implements ClusterInternals {
     @Test
     void changesTheCheckpointIntervalOfARunningDataflow() {
         startCluster("off");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.GenerationState;
+import io.bullpen.faults.fixture.ClusterFixture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -11,11 +12,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The topic of {@code sums} fails on two workers, beside the healthy query {@code totals}. */
-class TopicIsolationTest extends ClusterFixture {
+class TopicIsolationTest extends ClusterFixture implements ClusterInternals {
     private static final String TOPIC = "bullpen.results.sums";
 
     @Override
-    void startWorkers() {
+    protected void startWorkers() {
         cluster.startWorker("worker", 2);
         cluster.startWorker("second", 1);
     }
@@ -31,7 +32,7 @@ class TopicIsolationTest extends ClusterFixture {
     void failsAndResumesARefusedQueryWithoutARestart() {
         log.setWritable(TOPIC, false);
         assertThat(measureLongestGapMillis(5000)).isLessThan(2000);
-        assertThat(getProgress("sums").explainState()).contains("denies writes");
+        assertThat(explainState("sums")).contains("denies writes");
 
         log.setWritable(TOPIC, true);
         execute("ALTER QUERY sums RESUME");
@@ -43,7 +44,7 @@ class TopicIsolationTest extends ClusterFixture {
     void keepsCommittingWhileATopicLacksReplicas() {
         log.setAvailable(TOPIC, false);
         assertThat(measureLongestGapMillis(20_000)).isLessThan(3000);
-        assertThat(getProgress("sums").explainState()).contains("min.insync.replicas");
+        assertThat(explainState("sums")).contains("min.insync.replicas");
         assertOutputIsCurrent("totals");
 
         log.setAvailable(TOPIC, true);
@@ -58,7 +59,7 @@ class TopicIsolationTest extends ClusterFixture {
         log.setWritable("bullpen.results.added", false);
         execute("CREATE QUERY added AS " + TOTALS);
         runFeed(5000);
-        assertThat(getProgress("added").explainState()).contains("denies writes");
+        assertThat(explainState("added")).contains("denies writes");
 
         log.setWritable("bullpen.results.added", true);
         execute("ALTER QUERY added RESUME");
@@ -96,7 +97,7 @@ class TopicIsolationTest extends ClusterFixture {
         long isolatedNanos = TimeUnit.MILLISECONDS.toNanos(simulator.getEpochMillis());
 
         assertThat(measureLongestGapMillis(6000)).isLessThan(2000);
-        assertThat(getProgress("sums").progress().getCommittedNanos()).isLessThan(isolatedNanos);
+        assertThat(getCommittedNanos("sums")).isLessThan(isolatedNanos);
         assertThat(cluster.findLeader()
                         .orElseThrow()
                         .getStatus()
@@ -123,7 +124,7 @@ class TopicIsolationTest extends ClusterFixture {
         cluster.getProcess(node).kill();
         cluster.restartNode(node);
         runFeed(12_000);
-        assertThat(getProgress("sums").formatState()).isEqualTo("failed");
+        assertThat(getState("sums")).isEqualTo("failed");
 
         log.setWritable(TOPIC, true);
         execute("ALTER QUERY sums RESUME");

@@ -18,6 +18,7 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.faults.fixture.ClusterFixture;
 import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.lifecycle.transaction.SessionUser;
 import io.bullpen.plan.expression.Expression;
@@ -37,7 +38,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Continues clusters whose topics were written by a release. Never record a fixture again to make this test pass. */
-class UpgradeTest extends ClusterFixture {
+class UpgradeTest extends ClusterFixture implements ClusterInternals {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final Json STORED_JSON = Json.forStoredData(
             CatalogChange.class,

@@ -2,24 +2,15 @@ package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
-import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
+import io.bullpen.faults.promise.WaitingSideOutputFixture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partition 1 is silent, and partition 0 has more rows than its reader buffers. */
-class WaitingSideOutputTest extends CatchUpFixture {
+class WaitingSideOutputTest extends WaitingSideOutputFixture implements ClusterInternals {
     private static final int MAX_DELAY_MILLIS = 10_000;
-
-    @BeforeEach
-    void stallQuery() {
-        startCluster("off");
-        execute("ALTER TABLE events SET ('parallelism' = '2')");
-        runFeed(2000);
-    }
 
     @ParameterizedTest
     @ValueSource(strings = {"none", "worker", "coordinator", "standby"})
@@ -71,21 +62,6 @@ class WaitingSideOutputTest extends CatchUpFixture {
     }
 
     @Test
-    void doesNotWaitForAPartitionThatAdvancesFarBehind() {
-        appendBacklog();
-        appendBacklog();
-        appendExcludedRecords();
-
-        for (int round = 0; round < 100; round++) {
-            appendEvent(1, 6000 + 95L * round);
-            simulator.runFor(100);
-        }
-
-        assertSideOutputCounts(1);
-        assertOutputEqualsReference();
-    }
-
-    @Test
     void endsThePassWithTheLastQuery() {
         appendBacklog();
         appendExcludedRecords();
@@ -101,25 +77,5 @@ class WaitingSideOutputTest extends CatchUpFixture {
 
         assertSideOutputCounts(1);
         assertThat(readResults("history")).isNotEmpty().noneMatch(row -> row.contains("late"));
-    }
-
-    /** The reader is at the end of the log when it stops, because it keeps up with each batch. */
-    private void appendBacklog() {
-        for (int batch = 0; batch < 30; batch++) {
-            for (int row = 0; row < 1000; row++) {
-                appendEvent(0, 0);
-            }
-            simulator.runFor(100);
-        }
-    }
-
-    private void appendExcludedRecords() {
-        appendEvent(0, "late", 1000);
-        log.appendRecord(new LogPartition("events", 0), null, ByteSlice.ofUtf8("no row"), Map.of());
-    }
-
-    private void assertSideOutputCounts(int expectedCount) {
-        assertThat(countRecords("bullpen.late.events")).isEqualTo(expectedCount);
-        assertThat(countRecords("bullpen.rejected.events")).isEqualTo(expectedCount);
     }
 }

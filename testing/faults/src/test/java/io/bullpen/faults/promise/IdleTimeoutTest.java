@@ -1,7 +1,8 @@
-package io.bullpen.faults.simulation;
+package io.bullpen.faults.promise;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.faults.fixture.ClusterFixture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,8 +1,9 @@
-package io.bullpen.faults.simulation;
+package io.bullpen.faults.promise;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.faults.fixture.ClusterFixture;
 import io.bullpen.sql.ValueText;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +26,7 @@ class CompactedStartTest extends ClusterFixture {
         runFeed(90_000);
         createQueryAfterCompacting(0, 1, 7, 150);
 
-        assertThat(getProgress("totals").formatState()).isNotEqualTo("failed");
+        assertThat(getState("totals")).isNotEqualTo("failed");
         assertThat(readResults("totals")).hasSize(2 * 97);
         assertOutputEqualsReference();
     }
@@ -36,7 +37,7 @@ class CompactedStartTest extends ClusterFixture {
         runFeed(90_000);
         createQueryAfterCompacting(0, offset);
 
-        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
+        assertThat(getState("totals")).isEqualTo("failed");
     }
 
     @Test
@@ -46,7 +47,7 @@ class CompactedStartTest extends ClusterFixture {
         runFeed(29_000);
         createQueryAfterCompacting(0, 750);
 
-        assertThat(getProgress("totals").formatState()).isEqualTo("failed");
+        assertThat(getState("totals")).isEqualTo("failed");
     }
 
     private void createQueryAfterCompacting(int... offsets) {

@@ -1,9 +1,10 @@
-package io.bullpen.faults.simulation;
+package io.bullpen.faults.promise;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.faults.fixture.ClusterFixture;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;

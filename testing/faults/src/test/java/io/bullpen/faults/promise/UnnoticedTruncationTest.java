@@ -1,9 +1,10 @@
-package io.bullpen.faults.simulation;
+package io.bullpen.faults.promise;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.faults.fixture.CatchUpFixture;
 import org.junit.jupiter.api.Test;
 
 /** A new query follows a truncation of which no remaining dataflow of its stream has failed. */
