@@ -9,12 +9,11 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.planner.sharing.DemandPushdown;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 
 /** Decides whether a new definition of a query can continue from the state of the old one. */
 public final class StateReuse {
@@ -36,20 +35,29 @@ public final class StateReuse {
         return reusable ? Optional.of(new Partitioning(strategy, old.placement())) : Optional.empty();
     }
 
-    /** Returns the IDs of the stateful nodes of {@code query}, each after its inputs. Saved state is stored in this order. */
+    /** Returns the ID of the state of each of {@link #listStatefulNodes}. Two of them can have the same. */
     public static List<String> listStateIds(StandingQuery query) {
+        return listStatefulNodes(query).stream()
+                .map(node -> ((PhysicalOperator.Stateful) node.operator()).getStateId(node.id()))
+                .toList();
+    }
+
+    /** Returns the stateful nodes of {@code query}, each after its inputs. Saved state is stored in this order. */
+    public static List<PhysicalNode> listStatefulNodes(StandingQuery query) {
         List<PhysicalNode> nodes = buildPlan(query).nodes();
-        Map<String, Set<String>> stateIdsByNodeId = new HashMap<>();
+        Map<String, Map<String, PhysicalNode>> ancestorsByNodeId = new HashMap<>();
         for (PhysicalNode node : nodes) {
-            Set<String> stateIds = new LinkedHashSet<>();
-            node.inputIds().forEach(inputId -> stateIds.addAll(Objects.requireNonNull(stateIdsByNodeId.get(inputId))));
+            Map<String, PhysicalNode> ancestors = new LinkedHashMap<>();
+            node.inputIds()
+                    .forEach(inputId -> ancestors.putAll(Objects.requireNonNull(ancestorsByNodeId.get(inputId))));
             if (node.operator() instanceof PhysicalOperator.Stateful) {
-                stateIds.add(node.id());
+                ancestors.put(node.id(), node);
             }
-            stateIdsByNodeId.put(node.id(), stateIds);
+            ancestorsByNodeId.put(node.id(), ancestors);
         }
         return List.copyOf(
-                Objects.requireNonNull(stateIdsByNodeId.get(nodes.getLast().id())));
+                Objects.requireNonNull(ancestorsByNodeId.get(nodes.getLast().id()))
+                        .values());
     }
 
     private static PhysicalPlan buildPlan(StandingQuery query) {

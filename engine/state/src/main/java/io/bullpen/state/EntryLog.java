@@ -30,6 +30,7 @@ public final class EntryLog extends PagedStructure {
     private long firstPosition = MAX_PAGE_BYTES;
     private long endPosition = MAX_PAGE_BYTES;
     private long liveBytes;
+    private long allocatedBytes;
 
     EntryLog(StateSpace space, String name) {
         super(space, name);
@@ -38,6 +39,17 @@ public final class EntryLog extends PagedStructure {
     @Override
     public long getLiveBytes() {
         return liveBytes;
+    }
+
+    /** Returns the size of the pages, which includes the discarded entries in them. */
+    public long getAllocatedBytes() {
+        return allocatedBytes;
+    }
+
+    /** Returns true if most of the page of {@code position} has been discarded, so that appending its entries again frees memory. */
+    public boolean isSparse(long position) {
+        StatePage page = getPage(position >>> MAX_PAGE_SHIFT);
+        return page != tail && page.liveBytes < page.capacity / 2 && !page.isMissing();
     }
 
     /** Returns the position of the first entry that {@link #discardBefore} has left, or {@link #getEndPosition} if there is none. */
@@ -169,6 +181,7 @@ public final class EntryLog extends PagedStructure {
         pages.clear();
         tail = null;
         liveBytes = 0;
+        allocatedBytes = 0;
         firstPosition = endPosition;
     }
 
@@ -201,6 +214,7 @@ public final class EntryLog extends PagedStructure {
     private StatePage addPage(long index, int capacity) {
         StatePage page = new StatePage(this, index, capacity);
         pages.put(index, page);
+        allocatedBytes += page.capacity;
         if (2 * pages.size() > mappings.length) {
             mappings = new long[2 * mappings.length];
         }
@@ -211,6 +225,7 @@ public final class EntryLog extends PagedStructure {
         page.liveBytes -= byteCount;
         liveBytes -= byteCount;
         if (page.liveBytes == 0) {
+            allocatedBytes -= page.capacity;
             space.discardPage(pages.remove(page.index));
             tail = page == tail ? null : tail;
         }

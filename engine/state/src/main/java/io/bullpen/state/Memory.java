@@ -107,7 +107,8 @@ public final class Memory {
         consumeBits(bits);
     }
 
-    static void consumeBits(long bits) {
+    /** Keeps the JIT compiler from removing the loads of which {@code bits} is the sum. */
+    public static void consumeBits(long bits) {
         if (bits == Long.MIN_VALUE + 1) {
             prefetchedBits = bits;
         }

@@ -206,6 +206,7 @@ public final class QueryNormalizer {
         List<OverCall> calls = over.calls().stream()
                 .map(call -> new OverCall(bindings.resolveCall(call.aggregate()), call.frame(), call.alpha()))
                 .toList();
+        String sourceName = inputName;
         Segment.Input input = finishInput(
                 over, listArguments(calls.stream().map(OverCall::aggregate).toList()));
         long keyTimeoutNanos = RequiredHistory.boundKeyLifetime(over);
@@ -224,7 +225,18 @@ public final class QueryNormalizer {
                     bindCall(call.aggregate(), Digest.createName("frame", inputName, call, query.startNanos()));
             startedCalls.add(new StartedCall(new OverCall(named, call.frame(), call.alpha()), query.startNanos()));
         }
-        segments.add(new Segment.Over(input, deriveStateId(inputName), startedCalls, sliced, keyTimeoutNanos));
+        // Only filters that follow one exchange select rows of the same batches.
+        String groupName = segments.isEmpty() && !sliced && input.canPrecede(input.pipeline())
+                ? Digest.createName(
+                        "frames",
+                        sourceName,
+                        input.keys(),
+                        input.placement(),
+                        query.placement().operatorGroup(),
+                        keyTimeoutNanos)
+                : inputName;
+        segments.add(new Segment.Over(
+                input, deriveStateId(inputName), deriveStateId(groupName), startedCalls, sliced, keyTimeoutNanos));
     }
 
     /** Returns {@code input} with the start of each row's session as a further key. The sessions of a key are already adjacent. */

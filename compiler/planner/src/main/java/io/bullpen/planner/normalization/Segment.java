@@ -27,10 +27,17 @@ public sealed interface Segment {
             RowPipeline pipeline,
             List<Expression> keys,
             Routing placement,
-            @Nullable MergeOrder order) {}
+            @Nullable MergeOrder order) {
+        /** Returns true if the exchange of source rows for these requirements precedes {@code operators}, and so serves all filters. */
+        public boolean canPrecede(RowPipeline operators) {
+            return !(placement instanceof Routing.ToSingle)
+                    && operators.canEvaluateOnInput(order == null ? placement.keys() : keys);
+        }
+    }
 
-    /** Ends in an OVER operator with the state {@code stateId}. If {@code sliced}, all its rows are routed by time. */
-    record Over(Input input, String stateId, List<StartedCall> calls, boolean sliced, long keyTimeoutNanos)
+    /** Ends in an OVER operator with the ID {@code stateId}, of the group {@code groupId}. If {@code sliced}, all its rows are routed by time. */
+    record Over(
+            Input input, String stateId, String groupId, List<StartedCall> calls, boolean sliced, long keyTimeoutNanos)
             implements Segment {}
 
     /**

@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -108,6 +109,21 @@ public final class DemandPushdown {
         return deriveDemand(wide, nodeId)
                 .listMissingConjuncts(deriveDemand(narrow, nodeId))
                 .isEmpty();
+    }
+
+    /** Returns a predicate on {@code keys} that is TRUE whenever all conjuncts of one of {@code alternatives} are, if that excludes any key. */
+    static Optional<Expression> deriveKeyPredicate(List<List<Expression>> alternatives, List<Expression> keys) {
+        List<Domain> domains = new ArrayList<>();
+        for (List<Expression> conjuncts : alternatives) {
+            Domain domain = Domain.ALL;
+            for (Expression conjunct : conjuncts) {
+                domain = domain.restrictBy(conjunct);
+            }
+            domains.add(domain.retainColumns(keys::contains));
+        }
+        return Optional.of(uniteDomains(domains).listMissingConjuncts(Domain.ALL))
+                .filter(conjuncts -> !conjuncts.isEmpty())
+                .map(Expressions::combineConjuncts);
     }
 
     private static Domain deriveDemand(PhysicalPlan plan, String nodeId) {

@@ -9,7 +9,6 @@ import io.bullpen.plan.physical.FilledWindows;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Exchange;
-import io.bullpen.plan.physical.PhysicalOperator.StartedCall;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.Slicing;
@@ -17,9 +16,9 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.physical.TopRows;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.planner.normalization.RowPipeline;
 import io.bullpen.planner.normalization.Segment;
 import io.bullpen.planner.normalization.SegmentCache;
-import io.bullpen.planner.normalization.StreamProperties;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,7 +26,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 
 /** Merges the segments of all queries into one plan. */
 public final class PlanBuilder {
@@ -46,8 +44,6 @@ public final class PlanBuilder {
 
     /** The segments of a query that remain to be added after {@code node}. */
     private record Remainder(PlanNode node, List<Segment> segments) {}
-
-    private record SharedOver(PlanNode node, Map<String, StartedCall> callsByName) {}
 
     private PlanBuilder(boolean hasOneStream) {
         this.hasOneStream = hasOneStream;
@@ -85,7 +81,10 @@ public final class PlanBuilder {
         List<Remainder> next = new ArrayList<>();
         for (Remainder remainder : sorted) {
             List<Segment> segments = remainder.segments;
-            PlanNode node = addSegment(remainder.node, segments.getFirst());
+            PlanNode node = addSegment(
+                    remainder.node,
+                    segments.getFirst(),
+                    segments.size() > 1 ? segments.get(1).input().pipeline() : RowPipeline.EMPTY);
             if (segments.size() > 1) {
                 next.add(new Remainder(node, segments.subList(1, segments.size())));
             }
@@ -93,9 +92,10 @@ public final class PlanBuilder {
         return next;
     }
 
-    private PlanNode addSegment(PlanNode source, Segment segment) {
+    /** {@code next} is the start of what the query does with the rows of {@code segment}, or empty if that is unknown. */
+    private PlanNode addSegment(PlanNode source, Segment segment, RowPipeline next) {
         return switch (segment) {
-            case Segment.Over over -> addOver(source, over);
+            case Segment.Over over -> addOver(source, over, next);
             case Segment.Aggregate aggregate -> windowPlanner.addAggregate(source, aggregate);
             case Segment.Rank rank -> addRank(source, rank);
             case Segment.WholeKey wholeKey -> addWholeKey(source, wholeKey);
@@ -126,7 +126,7 @@ public final class PlanBuilder {
     private PlanNode addBranch(Segment.Branch branch) {
         PlanNode node = addScan(branch.table());
         for (Segment segment : branch.segments()) {
-            node = addSegment(node, segment);
+            node = addSegment(node, segment, RowPipeline.EMPTY);
         }
         return node;
     }
@@ -145,24 +145,17 @@ public final class PlanBuilder {
         return source.addPipeline(input.pipeline()).addExchange(new Exchange(null, input.order(), Slicing.ALL_ROWS));
     }
 
-    private PlanNode addOver(PlanNode source, Segment.Over segment) {
-        SharedOver over = oversByStateId.computeIfAbsent(segment.stateId(), _ -> createOver(source, segment));
-        segment.calls()
-                .forEach(call -> over.callsByName.put(call.call().aggregate().name(), call));
-        return over.node;
-    }
-
-    private static SharedOver createOver(PlanNode source, Segment.Over segment) {
+    private PlanNode addOver(PlanNode source, Segment.Over segment, RowPipeline next) {
         Segment.Input input = segment.input();
-        PlanNode rows =
-                segment.sliced() ? addSlicedPipeline(source, input) : source.addRoutedPipeline(input.pipeline(), input);
-        Map<String, StartedCall> calls = new TreeMap<>();
-        PlanNode node = rows.addChild(
+        SharedOver over = oversByStateId.computeIfAbsent(
                 segment.stateId(),
-                () -> new PhysicalOperator.Over(
-                        input.keys(), List.copyOf(calls.values()), input.placement(), segment.keyTimeoutNanos()),
-                new StreamProperties(input.placement(), input.order()));
-        return new SharedOver(node, calls);
+                _ -> new SharedOver(
+                        segment,
+                        segment.sliced()
+                                ? addSlicedPipeline(source, input)
+                                : source.addRoutedPipeline(input.pipeline(), input)));
+        over.addCalls(segment.calls(), next);
+        return over.getNode();
     }
 
     private PlanNode addWholeKey(PlanNode source, Segment.WholeKey segment) {

@@ -128,11 +128,7 @@ final class PlanNode {
      * possible, so that one exchange serves all filters.
      */
     PlanNode addRoutedPipeline(RowPipeline pipeline, Segment.Input required) {
-        boolean exchangeFirst = scan
-                && !(required.placement() instanceof Routing.ToSingle)
-                && pipeline.canEvaluateOnInput(
-                        required.order() == null ? required.placement().keys() : required.keys());
-        return exchangeFirst
+        return scan && required.canPrecede(pipeline)
                 ? reuseExchange(required).addPipeline(pipeline)
                 : addPipeline(pipeline).reuseExchange(required);
     }

@@ -18,11 +18,13 @@ import io.bullpen.planner.normalization.GroupKeys;
 import io.bullpen.planner.normalization.StreamProperties;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,10 @@ public final class SlicePlanner {
 
     private final List<KeySplit> splits;
     private final Map<String, List<PhysicalNode>> consumersByNodeId;
+
+    /** The operators of a group share their state, so one that needs all rows of a key in one shard decides for all. */
+    private final Set<String> unsplittableGroupIds = new HashSet<>();
+
     private final Map<String, PhysicalNode> resultsById = new LinkedHashMap<>();
 
     /** By the IDs of a join or a union and of its input, the distribution of that input if it is sliced. */
@@ -58,6 +64,11 @@ public final class SlicePlanner {
     private SlicePlanner(List<PhysicalNode> nodes, List<KeySplit> splits) {
         this.splits = splits;
         consumersByNodeId = new PhysicalPlan(nodes).groupConsumers();
+        for (PhysicalNode node : nodes) {
+            if (node.operator() instanceof PhysicalOperator.Over over && !canSplitKeys(over.calls())) {
+                unsplittableGroupIds.add(over.groupId());
+            }
+        }
     }
 
     static List<PhysicalNode> applySplits(List<PhysicalNode> unsplitNodes, List<KeySplit> splits) {
@@ -185,8 +196,7 @@ public final class SlicePlanner {
             }
         }
         resultsById.put(node.id(), node.withOperator(new Exchange(exchange.routing(), exchange.order(), slicing)));
-        addSlicedConsumers(
-                node, new SlicedRows(slicing, owner, true, reachesOperator(node, SlicePlanner::isSplittableOver)));
+        addSlicedConsumers(node, new SlicedRows(slicing, owner, true, reachesOperator(node, this::isSplittableOver)));
     }
 
     /** Moves those descendants of {@code nodeId} to {@code twinId}, behind copies of their filters and joins. */
@@ -195,7 +205,7 @@ public final class SlicePlanner {
         List<PhysicalNode> moved = new ArrayList<>();
         for (PhysicalNode node : getConsumers(nodeId)) {
             if (node.operator() instanceof PhysicalOperator.WholeKey
-                    || (node.operator() instanceof PhysicalOperator.Over over && !canSplitKeys(over.calls()))) {
+                    || (node.operator() instanceof PhysicalOperator.Over over && !isSplittableOver(over))) {
                 moved.add(node.withInputs(List.of(twinId)));
             } else if (node.operator() instanceof PhysicalOperator.RowWise) {
                 PhysicalNode copy = new PhysicalNode(node.id() + OWNER_SUFFIX, List.of(twinId), node.operator());
@@ -247,8 +257,8 @@ public final class SlicePlanner {
                         });
     }
 
-    private static boolean isSplittableOver(PhysicalOperator operator) {
-        return operator instanceof PhysicalOperator.Over over && canSplitKeys(over.calls());
+    private boolean isSplittableOver(PhysicalOperator operator) {
+        return operator instanceof PhysicalOperator.Over over && !unsplittableGroupIds.contains(over.groupId());
     }
 
     public static boolean canSplitKeys(List<PhysicalOperator.StartedCall> calls) {
@@ -263,7 +273,7 @@ public final class SlicePlanner {
         for (PhysicalNode node : getConsumers(input.id())) {
             switch (node.operator()) {
                 case PhysicalOperator.Over over -> {
-                    if (rows.acceptsOver() && (rows.slicing().column() == null || canSplitKeys(over.calls()))) {
+                    if (rows.acceptsOver() && (rows.slicing().column() == null || isSplittableOver(over))) {
                         addSliced(
                                 node,
                                 new SlicedRows(

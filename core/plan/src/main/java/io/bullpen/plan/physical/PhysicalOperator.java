@@ -16,6 +16,7 @@ import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.StreamTable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,12 @@ public sealed interface PhysicalOperator {
     /** Keeps or removes each row as it arrives, so it requires no grouping or order, and preserves both. */
     sealed interface RowWise extends PhysicalOperator {}
 
-    /** Keeps state for each value of its keys, which checkpoints store under the ID of its node. */
+    /** Keeps state for each value of its keys, which checkpoints store under an ID. */
     sealed interface Stateful extends PhysicalOperator {
+        default String getStateId(String nodeId) {
+            return nodeId;
+        }
+
         /** Returns where the state of a key lives. Its expressions are among the operator's keys. */
         Routing placement();
 
@@ -137,9 +142,22 @@ public sealed interface PhysicalOperator {
      * Appends one column per call. Requires the {@link MergeOrder} of {@code keys}, and preserves it.
      *
      * @param keyTimeoutNanos a key without a row for longer than this never has another; {@code Long.MAX_VALUE} if any may
+     * @param groupId names the state. Operators with the same one share it, and differ only in their calls and preceding filters.
+     * @param demands by the name of a call, a predicate on the keys outside of which its results may be NULL, if there is one
      */
-    record Over(List<Expression> keys, List<StartedCall> calls, Routing placement, long keyTimeoutNanos)
+    record Over(
+            List<Expression> keys,
+            List<StartedCall> calls,
+            Routing placement,
+            long keyTimeoutNanos,
+            String groupId,
+            Map<String, Expression> demands)
             implements Stateful {
+        @Override
+        public String getStateId(String nodeId) {
+            return groupId;
+        }
+
         @Override
         public List<?> listStateParts() {
             return calls;

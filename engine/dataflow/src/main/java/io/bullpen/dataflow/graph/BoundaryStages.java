@@ -2,14 +2,13 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.edge.RowCounter;
-import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.exchange.Router;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.ExpressionScope;
-import io.bullpen.runtime.over.OverOperator;
+import io.bullpen.runtime.over.FrameGroup;
 import io.bullpen.runtime.over.SliceBoundaries;
 import java.util.HashMap;
 import java.util.Map;
@@ -35,7 +34,8 @@ final class BoundaryStages {
     private final ExchangeOperator exchange;
     private final NodeOutput queuedRows;
     private final Map<String, NodeOutput> firstStageRowsByNodeId = new HashMap<>();
-    private int operatorCount;
+    private final Map<String, FrameGroup> tailsByGroupId = new HashMap<>();
+    private int groupCount;
 
     BoundaryStages(String exchangeId, ExchangeOperator exchange, NodeOutput received, StageList stages, int taskCount) {
         this.exchange = exchange;
@@ -68,32 +68,39 @@ final class BoundaryStages {
         firstStageRowsByNodeId.put(node.id(), output);
     }
 
-    /** Supplies the boundaries of {@code operator}, which has been added to the third stage. */
-    void addBoundaries(PhysicalNode node, StatefulNode operator, RowCounter computedRows) {
-        PhysicalOperator.Over plan = (PhysicalOperator.Over) node.operator();
-        NodeOutput input = selectSlicedInput(node);
+    /** Adds the first stage's copy of {@code member}, which has been added to the third stage. The last one completes its group. */
+    void addTail(PhysicalNode node, OverGroups.Member member, RowCounter computedRows) {
+        OverGroups.Group group = member.group();
+        ExpressionScope input = selectSlicedInput(node).getScope();
+        FrameGroup tails = tailsByGroupId.computeIfAbsent(
+                group.node().getId(),
+                _ -> new FrameGroup(group.plans(), input.getOriginScope(), group.guard()::guardConsumer));
+        input.addConsumer(
+                member.guard().guardConsumer(tails.addOperator(input, _ -> {}, member.guard()::guardConsumer)));
+        input.addConsumer(computedRows);
+        if (tails.isComplete()) {
+            addBoundaries(group, tails, input.getOriginScope());
+        }
+    }
+
+    private void addBoundaries(OverGroups.Group group, FrameGroup tails, ExpressionScope origin) {
+        PhysicalOperator.Over plan = group.plans().getFirst();
         var placement = new SliceBoundaries.Placement(
                 exchange.createSlicedKeyFilter(plan.keys()),
                 Router.createKeyGroupFunction(plan.placement(), plan.keys()),
                 taskCount,
-                operatorCount++);
-        int first = input.getStageIndex();
-        SliceBoundaries boundaries = new SliceBoundaries(
-                plan,
-                () -> (OverOperator) operator.getInstance(),
-                input.getScope(),
-                placement,
-                stages.getLink(first),
-                stages.getLink(first + 1));
-        input.getScope().addConsumer(boundaries::addToTails);
-        input.getScope().addConsumer(computedRows);
+                groupCount++);
+        int first = queuedRows.getStageIndex() - STAGE_COUNT;
+        var boundaries =
+                new SliceBoundaries(group.frames(), tails, placement, stages.getLink(first), stages.getLink(first + 1));
+        origin.addConsumer(boundaries::finishTile);
+        // A new node opens its state when that is first needed, which is two stages before its own first step.
+        stages.getStage(first).addActions(_ -> group.node().getState(), () -> {});
         stages.getStage(first).addActions(boundaries::beginTails, boundaries::sendTails);
-        stages.getStage(first + 1).addCutActions(boundaries::beginCut, boundaries::sendFinalStates);
-        stages.getStage(first + STAGE_COUNT).addFinishAction(() -> {
-            boundaries.restoreOwnership();
-            operator.finishSlices();
-        });
-        operator.setSlicedKeys(placement.slicedKeys());
+        Stage second = stages.getStage(first + 1);
+        second.addActions(boundaries::beginCombining, () -> boundaries.finishCombining(second.getStep()));
+        stages.getStage(first + STAGE_COUNT).addFinishAction(boundaries::restoreOwnership);
+        stages.addFailureAction(boundaries::abandonAddresses);
     }
 
     private NodeOutput selectSlicedInput(PhysicalNode node) {

@@ -164,6 +164,7 @@ final class Fragment {
                                 // rank.
                                 () -> queue.executeItem(Long.MIN_VALUE, () -> runPart(() -> {})));
             } catch (RuntimeException | Error failure) {
+                stages.runFailureActions();
                 output.completeExceptionally(failure);
             }
         }

@@ -52,6 +52,7 @@ final class GraphBuilder {
     private final OverInputs overInputs;
     private final DownstreamQueries queries;
     private final OperatorFactory operators;
+    private final OverGroups overGroups;
     private final List<SourceScan> scans = new ArrayList<>();
     private final Map<String, NodeOutput> outputsByNodeId = new HashMap<>();
 
@@ -90,6 +91,7 @@ final class GraphBuilder {
                 memory,
                 queries,
                 previous == null ? GraphState.createEmpty() : previous.state());
+        overGroups = new OverGroups(plan, operators, queries);
     }
 
     GraphParts buildGraph() {
@@ -234,6 +236,10 @@ final class GraphBuilder {
             addExchange(node, fragment, input, path);
             return;
         }
+        if (node.operator() instanceof PhysicalOperator.Over) {
+            addOver(node, fragment, input, path, guard);
+            return;
+        }
         NodeOutput output = input.deriveOutput(node.operator());
         Operator operator = operators.createOperator(node, fragment, input, output.getScope());
         fragment.getStages().addOperator(input, operator, output);
@@ -245,7 +251,21 @@ final class GraphBuilder {
         if (operator instanceof StatefulNode stateful && node.operator() instanceof PhysicalOperator.Join join) {
             broadcastSplitKeys(node, join, stateful, input.getStageIndex());
         } else {
-            extendBoundaryStages(node, operator);
+            extendBoundaryStages(node);
+        }
+    }
+
+    private void addOver(PhysicalNode node, Fragment fragment, NodeOutput input, QueryPath path, OperatorGuard guard) {
+        NodeOutput output = input.deriveOutput(node.operator());
+        OverGroups.Member member = overGroups.addOperator(node, fragment, input, output, guard);
+        StateUse use =
+                StateUse.of(member.group().node(), member.operator()::measureStateFraction, fragment.getGauges());
+        addOutput(node, output, () -> use.sizes().get().retainedBytes(), path.appendState(use));
+        fragment.addUnmanagedOperator(member.operator());
+        fragment.getOutputSharing().addOperator(node, input, member.operator(), output);
+        BoundaryStages boundaryStages = boundaryStagesByNodeId.get(node.getOnlyInputId());
+        if (boundaryStages != null) {
+            boundaryStages.addTail(node, member, fragment.getComputedRows());
         }
     }
 
@@ -324,15 +344,13 @@ final class GraphBuilder {
         pathsByNodeId.put(node.id(), path);
     }
 
-    private void extendBoundaryStages(PhysicalNode node, Operator operator) {
+    private void extendBoundaryStages(PhysicalNode node) {
         BoundaryStages boundaryStages = boundaryStagesByNodeId.get(node.getOnlyInputId());
         if (boundaryStages == null) {
             return;
         }
         Fragment fragment = getFragment(node.id());
-        if (operator instanceof StatefulNode over && node.operator() instanceof PhysicalOperator.Over) {
-            boundaryStages.addBoundaries(node, over, fragment.getComputedRows());
-        } else if (overInputs.isOverInput(node)) {
+        if (overInputs.isOverInput(node)) {
             // No query is downstream of the copy's ID, so only the original reports errors.
             PhysicalNode copy = new PhysicalNode(node.id() + "$tail", node.inputIds(), node.operator());
             boundaryStages.addStatelessCopy(

@@ -4,6 +4,7 @@ import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.output.DownstreamQueries;
 import io.bullpen.dataflow.graph.output.OutputCollector;
 import io.bullpen.dataflow.graph.state.GraphMemory;
+import io.bullpen.dataflow.graph.state.KeyedNode;
 import io.bullpen.dataflow.graph.state.OperatorLinks;
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.exchange.ExchangeOperator;
@@ -19,6 +20,7 @@ import io.bullpen.planner.normalization.RowPipeline;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.ExpressionScope;
+import io.bullpen.runtime.over.FrameGroup;
 import io.bullpen.runtime.stateless.FilterOperator;
 import io.bullpen.runtime.stateless.RowNumberOperator;
 import io.bullpen.runtime.window.PaneAggregateOperator;
@@ -80,6 +82,21 @@ final class OperatorFactory {
                 ends,
                 () -> createClusters(plan.order(), ends.sorter().getStages().getStage(input.getStageIndex() + 1)),
                 downstream);
+    }
+
+    /** Returns the node that has the state of {@code frames}, whose operators are like {@code plan} and have {@code memberIds}. */
+    KeyedNode addGroupNode(
+            PhysicalOperator.Over plan,
+            List<String> memberIds,
+            FrameGroup frames,
+            Fragment fragment,
+            NodeOutput input) {
+        var links = new OperatorLinks(input, _ -> {}, memory.getPages().getStateStore());
+        var predecessor = (KeyedNode) previous.statefulNodes().get(plan.groupId());
+        KeyedNode node = KeyedNode.ofGroup(plan, frames, links, memory, predecessor);
+        memberIds.forEach(id -> state.groupIdsByNodeId().put(id, plan.groupId()));
+        registerNode(node, fragment, input);
+        return node;
     }
 
     /** Moves or discards the state of the previous graph, once all columns are bound. */
@@ -170,9 +187,13 @@ final class OperatorFactory {
                         new OperatorLinks(input, downstream, memory.getPages().getStateStore()),
                         memory,
                         predecessor);
-        state.statefulNodes().put(nodeId, stateful);
-        fragment.getStages().getStage(input.getStageIndex()).addStatefulNode(stateful);
+        registerNode(stateful, fragment, input);
         return stateful;
+    }
+
+    private void registerNode(StatefulNode node, Fragment fragment, NodeOutput input) {
+        state.statefulNodes().put(node.getId(), node);
+        fragment.getStages().getStage(input.getStageIndex()).addStatefulNode(node);
     }
 
     private SharedKeyTable shareKeyTable(NodeOutput input, List<NamedExpression> keys) {

@@ -20,10 +20,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -134,7 +136,9 @@ public final class OperatorGraph implements TaskGraph {
     @Override
     public void restoreState(StoredState stored) {
         stored.takeNodeStates().forEach((nodeId, state) -> {
-            StatefulNode node = parts.state().statefulNodes().get(nodeId);
+            StatefulNode node = parts.state()
+                    .statefulNodes()
+                    .get(parts.state().groupIdsByNodeId().getOrDefault(nodeId, nodeId));
             if (node == null) {
                 state.release();
             } else {
@@ -155,10 +159,13 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public void restoreQueryState(int queryId, List<String> nodeIds, StoredState stored) {
+        Set<String> restoredIds = new HashSet<>();
         stored.takeNodeStates().forEach((name, state) -> {
             String nodeId = nodeIds.get(Integer.parseInt(name));
+            // Two OVER operators of a query can be in one group, whose state is then saved for each.
+            boolean isRepeated = state.hasSpaces() && !restoredIds.add(nodeId);
             listStatefulNodes(queryId).stream()
-                    .filter(node -> node.getId().equals(nodeId))
+                    .filter(node -> !isRepeated && node.getId().equals(nodeId))
                     .findFirst()
                     .ifPresentOrElse(node -> restoreNode(node, state), state::release);
         });

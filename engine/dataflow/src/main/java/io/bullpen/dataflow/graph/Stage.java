@@ -40,8 +40,7 @@ final class Stage {
     private @Nullable Step currentStep;
     private int finishedCount;
 
-    private record Actions(Consumer<Step> beginAction, Runnable finishAction, long idleEndNanos)
-            implements StepListener {
+    private record Actions(Consumer<Step> beginAction, Runnable finishAction) implements StepListener {
         @Override
         public void beginStep(Step step) {
             beginAction.accept(step);
@@ -50,11 +49,6 @@ final class Stage {
         @Override
         public void finishStep(Step step) {
             finishAction.run();
-        }
-
-        @Override
-        public long getIdleEndNanos() {
-            return idleEndNanos;
         }
     }
 
@@ -75,13 +69,7 @@ final class Stage {
 
     /** Is {@link #addFinishAction} with a further action at the beginning of each step. */
     void addActions(Consumer<Step> beginAction, Runnable finishAction) {
-        addListener(new Actions(beginAction, finishAction, Long.MIN_VALUE));
-    }
-
-    /** Is {@link #addActions} for the steps that are cuts. */
-    void addCutActions(Consumer<Step> beginAction, Runnable finishAction) {
-        listeners.add(new Actions(beginAction, finishAction, Long.MAX_VALUE));
-        idleEndNanos.add(Long.MAX_VALUE);
+        addListener(new Actions(beginAction, finishAction));
     }
 
     /** Returns the link to {@code receiver}, which is the next stage of any fragment. */

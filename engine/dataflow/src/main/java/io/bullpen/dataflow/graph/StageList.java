@@ -6,6 +6,7 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.StageLink;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The stages of one fragment. It has only those in which one of its operators runs. */
 final class StageList {
     private final NavigableMap<Integer, Stage> stagesByIndex = new TreeMap<>();
+    private final List<Runnable> failureActions = new ArrayList<>();
     private final TaskLocation location;
     private final IntSupplier channelIndexes;
     private OperatorGuard guard = new OperatorGuard(List.of(), new OperatorTimer());
@@ -49,6 +51,15 @@ final class StageList {
     /** Returns the link from the stage at {@code index} to the next stage of the same fragment. */
     StageLink getLink(int index) {
         return getStage(index).linkTo(getStage(index + 1), channelIndexes);
+    }
+
+    /** {@code action} frees what an operator holds from one call to a later one. It must not throw. */
+    void addFailureAction(Runnable action) {
+        failureActions.add(action);
+    }
+
+    void runFailureActions() {
+        failureActions.forEach(Runnable::run);
     }
 
     /** Sets the guard of the operators that are added next. */

@@ -8,13 +8,16 @@ import io.bullpen.catalog.SavedState;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.StateSource;
 import io.bullpen.dataflow.protocol.ShardAssignment;
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.planner.StateReuse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 
 /** Locates the stored state that the queries of a task have at {@code position}. */
 public record StateSources(ShardAssignment task, Catalog catalog, Position position) {
@@ -25,45 +28,63 @@ public record StateSources(ShardAssignment task, Catalog catalog, Position posit
         }
         SavedState saved = entry.transfer().source();
         if (saved != null && saved.checkpoint().position().equals(position)) {
-            List<String> savedIds = listSavedNodeIds(entry, saved);
+            List<String> savedIds = StateReuse.listStatefulNodes(findSavedQuery(entry, saved)).stream()
+                    .map(PhysicalNode::id)
+                    .toList();
             return createSource(
-                    entry, saved.queryId(), saved.checkpoint(), id -> Integer.toString(savedIds.indexOf(id)));
+                    entry,
+                    saved.queryId(),
+                    saved.checkpoint(),
+                    node -> List.of(Integer.toString(savedIds.indexOf(node.id()))));
         }
         for (Merge merge : catalog.listMerges(task.id().dataflowId())) {
             if (merge.sourceId() == entry.query().cohort() && merge.timeNanos() == entry.endNanos()) {
                 return createSource(
-                        entry, merge.sourceId(), Objects.requireNonNull(merge.checkpoint()), UnaryOperator.identity());
+                        entry,
+                        merge.sourceId(),
+                        Objects.requireNonNull(merge.checkpoint()),
+                        StateSources::listCheckpointNames);
             }
         }
-        return createSource(entry, task.id().dataflowId(), task.getCheckpoint(), UnaryOperator.identity());
+        return createSource(entry, task.id().dataflowId(), task.getCheckpoint(), StateSources::listCheckpointNames);
+    }
+
+    List<String> listSavedNodeIds(QueryEntry successor, SavedState saved) {
+        return StateReuse.listStateIds(findSavedQuery(successor, saved));
     }
 
     /** The saved plan in the cohort of {@code successor} gives each saved node the ID that it has in the new plan. */
-    List<String> listSavedNodeIds(QueryEntry successor, SavedState saved) {
+    private StandingQuery findSavedQuery(QueryEntry successor, SavedState saved) {
         QueryEntry predecessor = Objects.requireNonNull(catalog.queries().get(saved.queryId()));
-        return StateReuse.listStateIds(predecessor.query().withOperatorsOf(successor.query()));
+        return predecessor.query().withOperatorsOf(successor.query());
     }
 
-    /** {@code nameInFiles} takes the ID of a node. */
+    /** Formats 1 to 3 stored the state of each OVER operator under the ID of its node. */
+    private static List<String> listCheckpointNames(PhysicalNode node) {
+        return List.of(node.id(), ((PhysicalOperator.Stateful) node.operator()).getStateId(node.id()));
+    }
+
     private Optional<StateSource> createSource(
-            QueryEntry entry, int ownerId, Checkpoint checkpoint, UnaryOperator<String> nameInFiles) {
+            QueryEntry entry, int ownerId, Checkpoint checkpoint, Function<PhysicalNode, List<String>> namesInFiles) {
         return StateReuse.listStateIds(entry.query()).isEmpty()
                         || !checkpoint.position().equals(position)
                 ? Optional.empty()
-                : Optional.of(locateState(entry, ownerId, checkpoint, nameInFiles));
+                : Optional.of(locateState(entry, ownerId, checkpoint, namesInFiles));
     }
 
     /** Returns the state of {@code entry} in a checkpoint of its dataflow. */
     public static StateSource locateState(QueryEntry entry, Checkpoint checkpoint) {
-        return locateState(entry, entry.dataflowId(), checkpoint, UnaryOperator.identity());
+        return locateState(entry, entry.dataflowId(), checkpoint, StateSources::listCheckpointNames);
     }
 
     private static StateSource locateState(
-            QueryEntry entry, int ownerId, Checkpoint checkpoint, UnaryOperator<String> nameInFiles) {
-        List<String> nodeIds = StateReuse.listStateIds(entry.query());
+            QueryEntry entry, int ownerId, Checkpoint checkpoint, Function<PhysicalNode, List<String>> namesInFiles) {
+        List<PhysicalNode> nodes = StateReuse.listStatefulNodes(entry.query());
         Map<String, String> savedNamesByName = new HashMap<>();
-        for (int index = 0; index < nodeIds.size(); index++) {
-            savedNamesByName.put(nameInFiles.apply(nodeIds.get(index)), Integer.toString(index));
+        for (int index = 0; index < nodes.size(); index++) {
+            for (String name : namesInFiles.apply(nodes.get(index))) {
+                savedNamesByName.put(name, Integer.toString(index));
+            }
         }
         return new StateSource(ownerId, checkpoint, savedNamesByName);
     }

@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.ByteSlice;
@@ -40,32 +39,6 @@ class StateFilesTest {
             queries.add(new StandingQuery(seconds, "bars", plan, Long.MIN_VALUE, Strategy.KEY, DataFormat.JSON, 1));
         }
         graph = OperatorGraph.create(Planner.buildPlan(workload.stream(), queries), Map.of(), 0, 1);
-    }
-
-    @Test
-    void spreadsSnapshotsEvenlyAfterTheFirstCheckpoint() {
-        List<ByteSlice> files = new ArrayList<>();
-        List<Long> snapshotCounts = new ArrayList<>();
-        for (int checkpoint = 0; checkpoint < 7; checkpoint++) {
-            files.add(graph.writeState(1, CHAIN_LENGTH).readBytes(0, Integer.MAX_VALUE));
-            StoredState stored = new StoredState();
-            files.subList(Math.max(0, files.size() - CHAIN_LENGTH), files.size())
-                    .forEach(file -> stored.addPage(Page.of(file)).finishFile());
-            var chains = stored.takeNodeStates();
-            snapshotCounts.add(chains.values().stream()
-                    .filter(chain -> chain.listChain().size() == 1)
-                    .count());
-        }
-        assertThat(snapshotCounts).containsExactly(6L, 2L, 2L, 2L, 2L, 2L, 2L);
-    }
-
-    @Test
-    void rejectsDeltasWithoutASnapshot() {
-        graph.writeState(1, CHAIN_LENGTH);
-        StoredState files = new StoredState()
-                .addPage(Page.of(graph.writeState(1, CHAIN_LENGTH).readBytes(0, Integer.MAX_VALUE)))
-                .finishFile();
-        assertThatThrownBy(() -> graph.restoreState(files)).hasMessageContaining("has no snapshot");
     }
 
     @Test

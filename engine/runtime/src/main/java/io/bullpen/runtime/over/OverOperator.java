@@ -1,177 +1,187 @@
 package io.bullpen.runtime.over;
 
-import io.bullpen.data.ByteSlice;
-import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Decimals;
+import io.bullpen.data.TypeKind;
+import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
-import io.bullpen.runtime.InputBinder;
-import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.Step;
-import io.bullpen.runtime.over.block.BlockInput;
+import io.bullpen.runtime.expression.ExpressionScope;
+import io.bullpen.runtime.expression.RowFilter;
 import io.bullpen.runtime.over.block.ForwardingColumn;
-import io.bullpen.runtime.over.block.PeerBuffer;
-import io.bullpen.runtime.over.block.RowRange;
-import io.bullpen.state.StateLog;
+import io.bullpen.runtime.over.block.FrameRows;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes its input through and appends one column per OVER call. Within a step, the rows of a key must be adjacent and
- * in event order. If there is a RANGE frame, a step must hold all rows of each of its event times.
+ * Passes its input through and appends one column per OVER call. Its {@link FrameGroup} has the state. Within a step, the rows of a
+ * key must be adjacent and in event order. If there is a RANGE frame, a step must hold all rows of each of its event times.
  */
-public final class OverOperator implements StatefulOperator {
-    private final BlockInput blocks;
+public final class OverOperator implements Operator {
+    private final FrameGroup group;
+    private final ExpressionScope input;
     private final BatchConsumer consumer;
-    private final KeyEviction eviction;
+    private final Map<String, GroupCall> callsByName = new LinkedHashMap<>();
+    private final FrameRows rows;
+    private final Map<Expression, FrameRows> rowsByDemand = new HashMap<>();
+    private final BatchConsumer maskEvaluation;
+    private final Map<String, CallColumn> columnsByName = new HashMap<>();
 
-    /** Null unless there is a RANGE frame. */
-    private final @Nullable PeerBuffer peerBuffer;
-    /** Divides a block of peers into batches. */
-    private final RowRange outputRows;
+    /** Null unless a frame includes later peers. */
+    private final @Nullable PeerBuffer peers;
 
-    private OverState state;
+    private @Nullable OperatorCalls functions;
 
-    public OverOperator(PhysicalOperator.Over plan, InputBinder input, BatchConsumer consumer) {
+    OverOperator(
+            FrameGroup group,
+            List<GroupCall> calls,
+            ExpressionScope input,
+            BatchConsumer consumer,
+            UnaryOperator<BatchConsumer> guard) {
+        this.group = group;
+        this.input = input;
         this.consumer = consumer;
-        outputRows = new RowRange(input.getPool());
-        peerBuffer = OverState.hasRangeFrame(plan) ? new PeerBuffer(input, plan.keys(), this::processBlock) : null;
-        blocks = peerBuffer != null ? peerBuffer : BlockInput.ofBatches(input);
-        eviction = new KeyEviction(plan, blocks, input::getStore);
-        state = eviction.createState();
+        rows = new FrameRows(group.getSource(), input.getPool().createBorrower(), input.getOrigin()::readMask);
+        maskEvaluation = guard.apply(_ -> rows.readMask());
+        for (GroupCall call : calls) {
+            callsByName.put(call.getName(), call);
+            bindInputs(call, guard);
+        }
+        peers = calls.stream().anyMatch(GroupCall::includesLaterPeers) ? new PeerBuffer(rows, consumer) : null;
     }
 
     /** Returns true if each input batch is passed on, with the same rows, before {@link #acceptBatch} returns. */
     public boolean preservesBatches() {
-        return peerBuffer == null;
+        return peers == null;
     }
 
-    OverState getState() {
-        return state;
+    /** Returns the fraction of the memory of its group that this operator causes. */
+    public double measureStateFraction() {
+        return group.measureFraction(callsByName.values(), getFunctionBytes());
     }
 
     @Override
     public ColumnReader bindOutput(ColumnReference column) {
-        ColumnReader blockColumn = bindBlockColumn(column);
-        return peerBuffer == null ? blockColumn : outputRows.sliceColumn(blockColumn, column.type());
-    }
-
-    @Override
-    public void beginStep(Step step) {
-        state.beginStep(step);
+        GroupCall call = callsByName.get(column.name());
+        ColumnReader reader = call == null
+                ? input.bind(column)
+                : call.getStorage() == CallStorage.NONE
+                        ? input.bind(call.listInputs().getFirst())
+                        : columnsByName.computeIfAbsent(column.name(), _ -> new CallColumn(call));
+        return peers == null
+                ? reader
+                : peers.bindColumn(reader, column.type(), call != null && call.includesLaterPeers());
     }
 
     @Override
     public void acceptBatch(int rowCount) {
-        if (peerBuffer != null) {
-            peerBuffer.acceptBatch(rowCount);
+        group.requireTile();
+        if (peers == null) {
+            consumer.acceptBatch(rowCount);
         } else {
-            processBlock(rowCount);
+            peers.acceptBatch(rowCount);
         }
+        Objects.requireNonNull(functions).finishTile();
+        rows.getBorrower().returnBuffers();
     }
 
     @Override
     public void finishStep(Step step) {
-        if (peerBuffer != null) {
-            peerBuffer.flushRows();
+        if (peers != null) {
+            peers.flushRows();
         }
-        if (!state.borrowedKeyIds.isEmpty()) {
-            state.clearStates(state.borrowedKeyIds.toIntArray());
-            state.borrowedKeyIds.clear();
-        }
-        state.compactHistories();
-        state.keys.finishStep();
-        state = eviction.evictExpiredKeys(state, /* keepsSource= */ false);
     }
 
     @Override
-    public void writeSnapshot(ByteWriter target) {
-        state.snapshots.writeSnapshot(target);
-    }
-
-    @Override
-    public void writeDelta(ByteWriter target) {
-        state.snapshots.writeDelta(target);
-    }
-
-    @Override
-    public void restoreState(List<ByteSlice> snapshotAndDeltas, KeyFilter filter) {
-        restoreState(snapshotAndDeltas, List.of(), filter);
-    }
-
-    @Override
-    public void restoreState(List<ByteSlice> snapshotAndDeltas, List<StateLog> logs, KeyFilter filter) {
-        state.snapshots.restoreState(snapshotAndDeltas, logs, filter);
-    }
-
-    @Override
-    public List<StateLog> listLogs() {
-        return state.snapshots.listLogs();
+    public long getIdleEndNanos() {
+        return peers == null ? Long.MAX_VALUE : Long.MIN_VALUE;
     }
 
     @Override
     public long getRetainedBytes() {
-        // Logs with strings are not listed, so nothing else counts them.
-        return state.getRetainedBytes()
-                - listLogs().stream().mapToLong(StateLog::getLiveBytes).sum();
+        return peers == null ? 0 : peers.getRetainedBytes();
     }
 
-    @Override
-    public long getOwnedBytes() {
-        return state.getOwnedBytes() + (peerBuffer == null ? 0 : peerBuffer.getRetainedBytes());
+    void openCalls(GroupState state) {
+        functions = new OperatorCalls(
+                state, List.copyOf(callsByName.values()), columnsByName.keySet(), rows, this::getRows);
+        columnsByName.forEach((name, column) ->
+                column.results = Objects.requireNonNull(functions).getResults(name));
     }
 
-    @Override
-    public long getExtraPeakBytes() {
-        return state.keys.getTableBytes();
+    /** Applies the filters to the tile, so that their failures are attributed to this operator. */
+    void evaluateMask(int tileRowCount) {
+        maskEvaluation.acceptBatch(tileRowCount);
     }
 
-    @Override
-    public void releaseSharedState() {
-        state.keys.releaseKeys();
-        state.closeLogs();
+    /** Returns the rows for which {@code call} needs results. */
+    FrameRows getRows(GroupCall call) {
+        return call.demand() == null ? rows : Objects.requireNonNull(rowsByDemand.get(call.demand()));
     }
 
-    @Override
-    public KeyList listKeys() {
-        return state.snapshots.listKeys();
+    long getFunctionBytes() {
+        return functions == null ? 0 : functions.getCacheBytes();
     }
 
-    @Override
-    public boolean holdsRows() {
-        return peerBuffer != null && peerBuffer.holdsRows();
-    }
-
-    private void processBlock(int rowCount) {
-        state.beginBlock(rowCount);
-        outputRows.emitRows(0, rowCount, consumer);
-        state.finishBlock();
-    }
-
-    private ColumnReader bindBlockColumn(ColumnReference column) {
-        for (int seriesIndex = 0; seriesIndex < state.allSeries.size(); seriesIndex++) {
-            int callIndex = state.allSeries.get(seriesIndex).listCallNames().indexOf(column.name());
-            if (callIndex >= 0) {
-                return new CallReader(seriesIndex, callIndex);
-            }
+    void clearFunctionCaches() {
+        if (functions != null) {
+            functions.clearCaches();
         }
-        return blocks.bind(column);
     }
 
-    /** Refers to a call by its indexes, because eviction and compaction replace its series. */
-    private final class CallReader extends ForwardingColumn {
-        private final int seriesIndex;
-        private final int callIndex;
+    private void bindInputs(GroupCall call, UnaryOperator<BatchConsumer> guard) {
+        if (call.getStorage() != CallStorage.NONE) {
+            call.listInputs().forEach(argument -> group.bindValues(argument, guard));
+        }
+        boolean isBounded = call.getFrame().preceding() != Frame.UNBOUNDED;
+        if (call.getFrame().unit() == Frame.Unit.RANGE || (isBounded && call.getStorage() == CallStorage.DEQUES)) {
+            group.bindValues(PhysicalOperator.TIME, guard);
+        }
+        if (call.demand() != null) {
+            rowsByDemand.computeIfAbsent(call.demand(), demand -> {
+                RowFilter filter = input.getOriginScope().bindPredicate(demand, (_, error) -> {
+                    throw new IllegalStateException("demand %s yielded %s, expected no error".formatted(demand, error));
+                });
+                return rows.filterRows(mask -> {
+                    if (!mask.isEmpty()) {
+                        filter.filterRows(mask);
+                    }
+                });
+            });
+        }
+    }
 
-        CallReader(int seriesIndex, int callIndex) {
-            this.seriesIndex = seriesIndex;
-            this.callIndex = callIndex;
+    /** Consumers bind it before the state is opened. */
+    private static final class CallColumn extends ForwardingColumn {
+        private final boolean sumsWideValues;
+        private @Nullable ColumnReader results;
+
+        CallColumn(GroupCall call) {
+            AggregateFunction function = call.getCall().aggregate().function();
+            sumsWideValues = (function == AggregateFunction.SUM || function == AggregateFunction.AVG)
+                    && call.getStorage() == CallStorage.HISTORY
+                    && call.listInputs().getFirst().type().kind() == TypeKind.DECIMAL
+                    && call.listInputs().getFirst().type().precision() > Decimals.MAX_WORD_DIGITS;
+        }
+
+        @Override
+        public boolean canEstimate() {
+            return sumsWideValues;
         }
 
         @Override
         protected ColumnReader getDelegate() {
-            return state.allSeries.get(seriesIndex).getResults(callIndex);
+            return Objects.requireNonNull(results);
         }
     }
 }

@@ -3,46 +3,38 @@ package io.bullpen.runtime.over;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Vector;
-import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.runtime.BatchScope;
-import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.KeyFilter;
 import io.bullpen.runtime.StageChannel;
 import io.bullpen.runtime.StageLink;
-import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
-import io.bullpen.runtime.over.block.BlockInput;
-import io.bullpen.runtime.over.block.KeyRuns;
-import io.bullpen.state.StateStore;
+import io.bullpen.runtime.state.KeyTable;
+import io.bullpen.runtime.state.OperatorState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lets several tasks compute the time slices of a key in parallel, by a prefix scan over three stages of each step.
+ * Lets several shards compute the time slices of a key in parallel, by a prefix scan over three stages of each step.
  *
  * <ol>
- *   <li>A task reduces its slice to a <em>tail</em>, the state that its rows alone would leave.
- *   <li>The key's <em>combiner</em> takes the tails in task order. It answers each with the <em>boundary</em>, the state
+ *   <li>A shard reduces its slice to a <em>tail</em>, the state that its rows alone would leave.
+ *   <li>The key's <em>combiner</em> takes the tails in shard order. It answers each with the <em>boundary</em>, the state
  *       before that slice, and appends the tail. At a cut, it sends the final state to the key's owner.
- *   <li>A task loads the boundary into its {@link OverOperator}, computes the slice, and clears the key. The owner
+ *   <li>A shard loads the boundary into its {@link FrameGroup}, computes the slice, and removes the key. The owner
  *       then loads any final state.
  * </ol>
  *
- * <p>So at a cut each operator holds exactly the keys that it owns, and checkpoints and plan changes are unaware
- * of slices. The combiner's copy starts from the state that the owner sends in the first step of a plan. If it
- * evicts a key, the final state of that key is empty, so that both count its later rows from 0.
+ * <p>So at a cut each group holds exactly the keys that it owns, and checkpoints and plan changes are unaware of slices. The
+ * combiner's copy starts from the state that the owner sends in the first step of a plan.
  */
 public final class SliceBoundaries {
-    private final Supplier<OverOperator> operator;
-    private final KeyEviction tailEviction;
-    private final KeyEviction combinedEviction;
+    private final FrameGroup group;
+    private final FrameGroup tails;
     private final Placement placement;
 
     private final StageLink.Outbox initialOutbox;
@@ -50,163 +42,161 @@ public final class SliceBoundaries {
     private final StageLink.Outbox boundaryOutbox;
     private final StageLink.Outbox finalOutbox;
 
-    private final IntSet tailKeyIds = new IntLinkedOpenHashSet();
-
     /** The keys of {@code combined} that have had rows since the last cut. */
-    private final IntSet changedKeyIds = new IntLinkedOpenHashSet();
+    private final BitSet changedKeyIds = new BitSet();
 
-    private OverState tails;
-    private OverState combined;
+    /** Is null before the first step. */
+    private @Nullable GroupState combined;
+
     private List<StageChannel.Frame> finalStates = List.of();
-    private boolean initialStatesSent;
 
     /**
      * Where the state of a key is kept and combined.
      *
-     * @param combinerOffset the distance from an owner's task index to that of its combiner. It differs between
-     *     operators, so that one task does not combine a key for all of them.
+     * @param combinerOffset the distance from an owner's index to that of its combiner. It differs between groups, so that one
+     *     shard does not combine a key for all of them.
      */
-    public record Placement(
-            StatefulOperator.KeyFilter slicedKeys, KeyGroupFunction keyGroups, int taskCount, int combinerOffset) {}
+    public record Placement(KeyFilter slicedKeys, KeyGroupFunction keyGroups, int taskCount, int combinerOffset) {}
 
-    /** Computes the key group of each row of {@code keys}, which has one vector per key of the operator. */
+    /** Computes the key group of each row of {@code keys}, which has one vector per key of the operators. */
     @FunctionalInterface
     public interface KeyGroupFunction {
         int[] computeKeyGroups(Vector[] keys, int keyCount);
     }
 
-    /** Shares no key table with the tails, whose stage can be in a later step. */
-    private record CombinerInput(InputBinder source) implements BlockInput {
-        @Override
-        public InputBinder getSource() {
-            return source;
-        }
-
-        @Override
-        public <T> Supplier<T> shareInOrigin(Object key, Function<BatchScope, T> factory) {
-            return BlockInput.super.shareInOrigin(List.of(CombinerInput.class, key), factory);
-        }
-    }
-
-    /** {@code slicedInput} has the sliced rows that {@code operator} receives two stages later. */
+    /** {@code tails} has the same plans as {@code group} and no state, and gets the sliced rows two stages earlier. */
     public SliceBoundaries(
-            PhysicalOperator.Over plan,
-            Supplier<OverOperator> operator,
-            InputBinder slicedInput,
-            Placement placement,
-            StageLink toCombiners,
-            StageLink fromCombiners) {
+            FrameGroup group, FrameGroup tails, Placement placement, StageLink toCombiners, StageLink fromCombiners) {
+        this.group = group;
+        this.tails = tails;
         this.placement = placement;
-        this.operator = operator;
-        // Nothing closes these copies, so their logs are in stores that the garbage collector frees.
-        tailEviction = new KeyEviction(plan, BlockInput.ofBatches(slicedInput), StateStore::createUnlimited);
-        combinedEviction = new KeyEviction(plan, new CombinerInput(slicedInput), StateStore::createUnlimited);
-        tails = tailEviction.createState();
-        combined = combinedEviction.createState();
-        initialOutbox = toCombiners.addChannel(frames -> replaceStates(combined, frames));
+        initialOutbox = toCombiners.addChannel(frames -> replaceStates(getCombined(), frames));
         tailOutbox = toCombiners.addChannel(this::combineTails);
-        boundaryOutbox = fromCombiners.addChannel(frames -> {
-            OverState state = operator.get().getState();
-            state.borrowedKeyIds.addAll(replaceStates(state, frames));
-        });
+        boundaryOutbox =
+                fromCombiners.addChannel(frames -> group.markBorrowed(replaceStates(group.getState(), frames)));
         finalOutbox = fromCombiners.addChannel(frames -> finalStates = frames);
     }
 
     /** Begins the first stage. */
     public void beginTails(Step step) {
-        tails.keys.beginStep(step);
+        if (combined == null) {
+            openStates();
+            routeStates(initialOutbox, group.getState(), listOwnedSlicedKeys(), placement.combinerOffset());
+        }
+        tails.getState().getStored().getStoredKeys().maintainTable();
+        tails.beginStep(step);
     }
 
-    /** Adds a batch of the sliced input, in the first stage. */
-    public void addToTails(int rowCount) {
-        tails.beginBlock(rowCount);
-        KeyRuns runs = tails.keys.getRuns();
-        tailKeyIds.addAll(IntArrayList.wrap(runs.getKeyIds(), runs.getCount()));
-        tails.finishBlock();
+    /** Follows each batch of the tails, in the first stage. */
+    public void finishTile(int rowCount) {
+        tails.acceptBatch(rowCount);
+        tails.getState().getStored().releaseAddresses();
     }
 
     /** Ends the first stage. */
     public void sendTails() {
-        if (!initialStatesSent) {
-            initialStatesSent = true;
-            routeStates(initialOutbox, operator.get().getState(), listOwnedSlicedKeys(), placement.combinerOffset());
-        }
-        tails.keys.finishStep();
-        if (tailKeyIds.isEmpty()) {
-            return;
-        }
-        int[] keyIds = tailKeyIds.toIntArray();
-        routeStates(tailOutbox, tails, keyIds, placement.combinerOffset());
-        tails.clearStates(keyIds);
-        tails.compactHistories();
-        tailKeyIds.clear();
-        tails = tailEviction.evictExpiredKeys(tails);
+        GroupState state = tails.getState();
+        int[] keyIds = listKeys(state);
+        routeStates(tailOutbox, state, keyIds, placement.combinerOffset());
+        state.removeKeys(keyIds);
+        state.getSweeper().finishStep();
+        state.getStored().releaseAddresses();
     }
 
-    /** Begins the second stage of a step that is a cut. */
-    public void beginCut(Step step) {
-        combined.beginStep(step);
+    /** Begins the second stage. */
+    public void beginCombining(Step step) {
+        getCombined().getStored().getStoredKeys().maintainTable();
+        getCombined().getSweeper().beginStep(step.end().timeNanos());
     }
 
-    /** Ends the second stage of a step that is a cut. */
-    public void sendFinalStates() {
-        combined.keys.finishStep();
-        if (combined.timeouts != null) {
-            combined.timeouts.restartTimeouts(changedKeyIds.toIntArray());
+    /** Ends the second stage. */
+    public void finishCombining(Step step) {
+        if (step.cut()) {
+            routeStates(finalOutbox, getCombined(), changedKeyIds.stream().toArray(), 0);
+            changedKeyIds.clear();
         }
-        OverState retained = combinedEviction.evictExpiredKeys(combined);
-        if (!retained.equals(combined)) {
-            IntSet liveKeyIds = IntSet.of(combined.listLiveKeys());
-            int[] expiredKeyIds = IntStream.range(0, combined.keys.size())
-                    .filter(keyId -> !liveKeyIds.contains(keyId))
-                    .toArray();
-            combined.clearStates(expiredKeyIds);
-            changedKeyIds.addAll(IntArrayList.wrap(expiredKeyIds));
-        }
-        routeStates(finalOutbox, combined, changedKeyIds.toIntArray(), 0);
-        changedKeyIds.clear();
-        combined = retained;
+        getCombined().getSweeper().finishStep();
+        getCombined().getStored().releaseAddresses();
     }
 
-    /** Ends the third stage, after the operator has finished the step. */
+    /** Ends the third stage, after the group has finished the step. */
     public void restoreOwnership() {
-        if (finalStates.isEmpty()) {
-            return;
-        }
-        OverState state = operator.get().getState();
-        if (replaceStates(state, finalStates).intStream().anyMatch(keyId -> state.keys.getRowCount(keyId) == 0)) {
-            state.snapshots.discardWrittenCounts();
-        }
+        replaceStates(group.getState(), finalStates);
         finalStates = List.of();
     }
 
+    /** Is {@link FrameGroup#abandonAddresses} for the tails and the combiner. */
+    public void abandonAddresses() {
+        tails.abandonAddresses();
+        if (combined != null) {
+            combined.getStored().abandonAddresses();
+        }
+    }
+
     int countCopiedKeys() {
-        return tails.keys.size() + combined.keys.size();
+        return tails.getState().getStored().getKeys().countKeys()
+                + getCombined().getStored().getKeys().countKeys();
+    }
+
+    private GroupState getCombined() {
+        return Objects.requireNonNull(combined);
+    }
+
+    private void openStates() {
+        OperatorState tailState = createState();
+        tailState.setHeader(group.describeLayout());
+        tails.tryOpenState(tailState);
+        tailState.getStoredKeys().addMarker(tails::markLiveKeys);
+        GroupState copy = group.openCopy(createState());
+        copy.getStored().getStoredKeys().addMarker(keyIds -> {
+            copy.markKeys(keyIds);
+            keyIds.or(changedKeyIds);
+        });
+        copy.getStored().releaseAddresses();
+        combined = copy;
+    }
+
+    private OperatorState createState() {
+        OperatorState model = group.getState().getStored();
+        OperatorState created =
+                OperatorState.create(model.getStore(), model.getKeys().getTypes());
+        group.addReleaseAction(() -> {
+            created.abandonAddresses();
+            created.close();
+        });
+        return created;
     }
 
     private void combineTails(List<StageChannel.Frame> frames) {
+        GroupState state = getCombined();
         for (StageChannel.Frame frame : frames) {
             ByteReader source = new ByteReader(frame.bytes());
-            int[] keyIds = combined.readKeys(source);
-            boundaryOutbox.sendFrame(frame.sender(), boundaries -> combined.writeStates(boundaries, keyIds));
-            combined.appendStates(source, keyIds);
-            changedKeyIds.addAll(IntArrayList.wrap(keyIds));
+            int[] keyIds = state.readKeys(source);
+            boundaryOutbox.sendFrame(frame.sender(), boundaries -> state.writeStates(boundaries, keyIds));
+            state.appendStates(source, keyIds);
+            Arrays.stream(keyIds).forEach(changedKeyIds::set);
+            state.getStored().releaseAddresses();
         }
-
-        combined.compactHistories();
     }
 
     private int[] listOwnedSlicedKeys() {
-        int[] keyIds = operator.get().getState().snapshots.listChanges(true).keyIds();
-        Vector[] keys = operator.get().getState().keys.gatherKeys(keyIds);
+        int[] keyIds = listKeys(group.getState());
+        Vector[] keys = group.getState().getStored().getKeys().gatherKeys(keyIds, keyIds.length);
         return Arrays.stream(placement.slicedKeys().selectKeys(keys, keyIds.length))
                 .map(index -> keyIds[index])
                 .toArray();
     }
 
-    /** Sends the state of each key to the task that is {@code taskOffset} after its owner. */
-    private void routeStates(StageLink.Outbox outbox, OverState state, int[] keyIds, int taskOffset) {
-        int[] keyGroups = placement.keyGroups().computeKeyGroups(state.keys.gatherKeys(keyIds), keyIds.length);
+    private static int[] listKeys(GroupState state) {
+        BitSet keyIds = new BitSet();
+        state.markKeys(keyIds);
+        return keyIds.stream().toArray();
+    }
+
+    /** Sends the state of each key to the shard that is {@code taskOffset} after its owner. */
+    private void routeStates(StageLink.Outbox outbox, GroupState state, int[] keyIds, int taskOffset) {
+        KeyTable keys = state.getStored().getKeys();
+        int[] keyGroups = placement.keyGroups().computeKeyGroups(keys.gatherKeys(keyIds, keyIds.length), keyIds.length);
         Map<Integer, IntArrayList> keyIdsByOwner = new TreeMap<>();
         for (int i = 0; i < keyIds.length; i++) {
             keyIdsByOwner
@@ -216,18 +206,20 @@ public final class SliceBoundaries {
         keyIdsByOwner.forEach((owner, ownedKeyIds) -> outbox.sendFrame(
                 (owner + taskOffset) % placement.taskCount(),
                 frame -> state.writeStates(frame, ownedKeyIds.toIntArray())));
+        state.getStored().releaseAddresses();
     }
 
     /** Overwrites the keys that {@code frames} have, and returns their IDs. */
-    private static IntArrayList replaceStates(OverState state, List<StageChannel.Frame> frames) {
+    private static int[] replaceStates(GroupState state, List<StageChannel.Frame> frames) {
         IntArrayList replacedKeyIds = new IntArrayList();
         for (StageChannel.Frame frame : frames) {
             ByteReader source = new ByteReader(frame.bytes());
             int[] keyIds = state.readKeys(source);
-            state.clearStates(keyIds);
+            state.removeKeys(keyIds);
             state.appendStates(source, keyIds);
+            state.getStored().releaseAddresses();
             replacedKeyIds.addElements(replacedKeyIds.size(), keyIds);
         }
-        return replacedKeyIds;
+        return replacedKeyIds.toIntArray();
     }
 }

@@ -1,23 +1,18 @@
 /**
- * Evaluates OVER calls.
+ * Evaluates OVER calls. The operators with one key set and input form a group, whatever their filters, and share its state.
  *
  * <pre>
- * origin's batch --> SharedKeys, ValueReader    runs, key IDs and encoded values, once for all filters
- *                         | mask
- *            block --> OperatorKeys             a record per key
- *                      ArgumentSeries           one per argument
- *                        RowHistory             a ring of values per key, for all frames of the argument
- *                          SealedRows           the older rows of long frames, packed in a log of the state store
- *                        ExtremeHistory         a monotonic deque per key, for MIN or MAX of long frames
- *                        FrameColumn            one per call; computes the runs that are read
- *                          FrameBounds --> Frames --> FrameFunction
+ * tile --> FrameGroup --> HistoryAppender --> RowHistory       the rows of a key once, with a bit per row and filter
+ *   |                                             |
+ *   '--> filters --> OverOperator --> FrameCursor --> leaving rows --> SlidingSum, SlidingAccumulators, CursorValue
+ *                                 --> ExtremeDeques ---------------> DequeExtreme
+ *                                 --> CumulativeStates ------------> CumulativeFunction
  * </pre>
  *
- * <p>A <em>block</em> is a batch or, if there is a RANGE frame, rows that include all of their peers. A <em>run</em> is the
- * adjacent rows of one key in a block. A <em>position</em> is a row index of the block, extended downward into the history
- * of a run's key: if a run starts at row 5, then its positions 4, 3, ..., -1, ... are the rows that the key had before.
+ * <p>A <em>tile</em> is a batch before the filters, and a <em>run</em> is the rows of one key in it. The first operator that gets rows
+ * of a tile makes the group append the rows of all. Cursors and sums are only caches of a history, so most are not stored.
  *
- * <p>A cache miss costs about twenty times as much alone as in a short loop over many keys. So the fixed-size state of
- * a key is one record of {@code KeyRecords}, and every first access to a record or a ring is in such a loop.
+ * <p>A cache miss costs about twenty times as much alone as in a short loop over many keys. So every first access to a record, a
+ * slot or a chunk is in such a loop.
  */
 package io.bullpen.runtime.over;

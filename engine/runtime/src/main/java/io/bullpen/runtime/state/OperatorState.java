@@ -8,16 +8,19 @@ import io.bullpen.state.RecordTable;
 import io.bullpen.state.StateFreezer;
 import io.bullpen.state.StateSpace;
 import io.bullpen.state.StateStore;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Everything of one operator that a checkpoint stores: a header, a key table and named structures. One thread at a time uses it. */
 public final class OperatorState implements AutoCloseable {
     private final StateSpace space;
     private final Map<String, KeyTable> valueTables = new LinkedHashMap<>();
+    private final Map<String, Object> caches = new HashMap<>();
     private final Set<String> unopenedNames = new HashSet<>();
     private StoredKeys keys;
     private ByteSlice header;
@@ -90,6 +93,16 @@ public final class OperatorState implements AutoCloseable {
         });
     }
 
+    /**
+     * Returns an object on the heap that lasts as long as a structure would in this process, and is part of no checkpoint. Its user
+     * counts its memory. {@code name} must determine its class.
+     */
+    @SuppressWarnings("unchecked")
+    public <T> T openCache(String name, Supplier<T> factory) {
+        unopenedNames.remove(name);
+        return (T) caches.computeIfAbsent(name, _ -> factory.get());
+    }
+
     public boolean hasStructure(String name) {
         return space.hasStructure(name);
     }
@@ -108,12 +121,14 @@ public final class OperatorState implements AutoCloseable {
     public void markStructuresUnopened() {
         space.markStructuresUnopened();
         unopenedNames.addAll(valueTables.keySet());
+        unopenedNames.addAll(caches.keySet());
     }
 
     /** Deletes the structures that have not been opened since {@link #markStructuresUnopened}. */
     public void dropUnopenedStructures() {
         space.dropUnopenedStructures();
         valueTables.keySet().removeAll(unopenedNames);
+        caches.keySet().removeAll(unopenedNames);
         unopenedNames.clear();
     }
 

@@ -10,7 +10,7 @@ import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.runtime.OperatorHarness;
+import io.bullpen.runtime.KeyFilter;
 import io.bullpen.runtime.StageChannel;
 import io.bullpen.runtime.StageLink;
 import io.bullpen.runtime.Step;
@@ -19,63 +19,54 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class KeyTimeoutTest {
     private static final int TIMEOUT_NANOS = 2;
+    private static final int MAX_KEY_COUNT = 1 << 14;
     private static final ColumnReference VALUE = new ColumnReference("value", SqlType.BIGINT);
-
-    private final Random random = new Random(1);
 
     @Test
     void freesKeysAlthoughEveryStepFollowsARestore() {
-        int keysPerStep = KeyEviction.MIN_KEY_COUNT / 8;
-        PhysicalOperator.Over plan = createPlan(AggregateFunction.COUNT);
-        OperatorHarness<OverOperator> harness = createHarness(plan);
+        int keysPerStep = MAX_KEY_COUNT / 8;
+        GroupHarness harness = GroupHarness.of(createPlan(AggregateFunction.COUNT));
         for (long time = 0; time < 20; time++) {
             List<Map<String, Object>> rows = new ArrayList<>();
             for (long creationTime : new long[] {time, time - TIMEOUT_NANOS}) {
                 IntStream.range(0, keysPerStep).forEach(index -> rows.add(createRow(creationTime + "/" + index, 1)));
             }
 
-            assertThat(runStep(harness, time, rows).getLast()).containsExactly(time < TIMEOUT_NANOS ? 1L : 2L);
-            assertThat(harness.getOperator().listKeys().size()).isLessThan(KeyEviction.MIN_KEY_COUNT + keysPerStep * 2);
+            assertThat(harness.runStep(createStep(time), rows).getLast()).endsWith(time < TIMEOUT_NANOS ? 1L : 2L);
+            assertThat(OverPlans.countKeysWithState(harness.getGroup())).isLessThan(MAX_KEY_COUNT + keysPerStep * 2);
 
-            ByteWriter snapshot = new ByteWriter();
-            harness.getOperator().writeSnapshot(snapshot);
-            harness = createHarness(plan);
-            harness.getOperator()
-                    .restoreState(
-                            List.of(snapshot.toSlice()),
-                            (_, keyCount) -> IntStream.range(0, keyCount).toArray());
+            harness = harness.restoreCopy();
         }
     }
 
     @Test
     void freesAFewLargeKeys() {
         int stepCount = 40;
-        OperatorHarness<OverOperator> harness = createHarness(createPlan(AggregateFunction.COUNT_DISTINCT));
+        GroupHarness harness = GroupHarness.of(createPlan(AggregateFunction.COUNT_DISTINCT));
         for (int time = 0; time < stepCount; time++) {
             String key = "day " + time;
-            runStep(
-                    harness,
-                    time,
+            harness.runStep(
+                    createStep(time),
                     LongStream.range(0, 10_000)
                             .mapToObj(value -> createRow(key, value))
                             .toList());
         }
 
-        assertThat(harness.getOperator().listKeys().size()).isLessThan(stepCount / 2);
+        assertThat(OverPlans.countKeysWithState(harness.getGroup())).isLessThan(stepCount / 2);
     }
 
     @Test
     void freesTheCopiesOfSlicedKeys() {
         int rowCount = 1024;
         PhysicalOperator.Over plan = createPlan(AggregateFunction.COUNT);
-        OperatorHarness<OverOperator> owner = createHarness(plan);
+        GroupHarness owner = GroupHarness.of(plan);
         List<Runnable> deliveries = new ArrayList<>();
         StageLink link = channel -> (_, contentWriter) -> {
             ByteWriter content = new ByteWriter();
@@ -85,13 +76,14 @@ class KeyTimeoutTest {
         Vector keys = new Vector(OverPlans.KEY.type());
         Vector values = Vector.of(SqlType.BIGINT, Collections.nCopies(rowCount, 1L));
         ExpressionScope input = new ExpressionScope(column -> () -> column.equals(VALUE) ? values : keys);
-        var placement = new SliceBoundaries.Placement(
-                (_, keyCount) -> IntStream.range(0, keyCount).toArray(), (_, keyCount) -> new int[keyCount], 1, 0);
-        SliceBoundaries boundaries = new SliceBoundaries(plan, owner::getOperator, input, placement, link, link);
-        input.addConsumer(boundaries::addToTails);
+        FrameGroup tails = new FrameGroup(List.of(plan), input, UnaryOperator.identity());
+        input.addConsumer(tails.addOperator(input, _ -> {}, UnaryOperator.identity()));
+        var placement = new SliceBoundaries.Placement(KeyFilter.ALL, (_, keyCount) -> new int[keyCount], 1, 0);
+        SliceBoundaries boundaries = new SliceBoundaries(owner.getGroup(), tails, placement, link, link);
+        input.addConsumer(boundaries::finishTile);
 
-        for (long time = 0; time < 8L * KeyEviction.MIN_KEY_COUNT / rowCount; time++) {
-            Step step = new Step(Position.atTime(time), Position.atTime(time + 1), true);
+        for (long time = 0; time < 32L * MAX_KEY_COUNT / rowCount; time++) {
+            Step step = createStep(time);
             List<Map<String, Object>> rows = new ArrayList<>();
             keys.reset(rowCount);
             for (int row = 0; row < rowCount; row++) {
@@ -102,14 +94,15 @@ class KeyTimeoutTest {
             boundaries.beginTails(step);
             input.acceptBatch(rows.size());
             boundaries.sendTails();
-            boundaries.beginCut(step);
+            boundaries.beginCombining(step);
             runDeliveries(deliveries);
-            boundaries.sendFinalStates();
+            boundaries.finishCombining(step);
             runDeliveries(deliveries);
 
-            assertThat(runStep(owner, time, rows).getLast()).containsExactly(time % 2 + 1);
+            assertThat(owner.runStep(step, rows).getLast()).endsWith(time % 2 + 1);
             boundaries.restoreOwnership();
-            assertThat(boundaries.countCopiedKeys()).isLessThan(2 * KeyEviction.MIN_KEY_COUNT);
+            assertThat(boundaries.countCopiedKeys()).isLessThan(8 * MAX_KEY_COUNT);
+            assertThat(OverPlans.countKeysWithState(owner.getGroup())).isLessThan(2 * MAX_KEY_COUNT);
         }
     }
 
@@ -121,25 +114,14 @@ class KeyTimeoutTest {
 
     private static PhysicalOperator.Over createPlan(AggregateFunction function) {
         var call = OverPlans.createCall(function, VALUE, new Frame(Frame.Unit.ROWS, Frame.UNBOUNDED), 0);
-        return new PhysicalOperator.Over(List.of(OverPlans.KEY), List.of(call), null, TIMEOUT_NANOS);
-    }
-
-    private OperatorHarness<OverOperator> createHarness(PhysicalOperator.Over plan) {
-        return new OperatorHarness<>(
-                random,
-                (binder, consumer) -> new OverOperator(plan, binder, consumer),
-                List.of(plan.calls().getFirst().call().aggregate().toReference()));
+        return new PhysicalOperator.Over(List.of(OverPlans.KEY), List.of(call), null, TIMEOUT_NANOS, "group", Map.of());
     }
 
     private static Map<String, Object> createRow(String key, long value) {
         return Map.of(OverPlans.KEY.name(), key, VALUE.name(), value);
     }
 
-    private static List<List<Object>> runStep(
-            OperatorHarness<OverOperator> harness, long timeNanos, List<Map<String, Object>> rows) {
-        Step step = new Step(Position.atTime(timeNanos), Position.atTime(timeNanos + 1), true);
-        harness.getOperator().beginStep(step);
-        harness.feedRows(rows);
-        return harness.finishStep(step);
+    private static Step createStep(long timeNanos) {
+        return new Step(Position.atTime(timeNanos), Position.atTime(timeNanos + 1), true);
     }
 }

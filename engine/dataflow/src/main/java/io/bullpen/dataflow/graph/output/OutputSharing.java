@@ -3,7 +3,6 @@ package io.bullpen.dataflow.graph.output;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
-import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.exchange.Router;
 import io.bullpen.formats.RowEncoder;
 import io.bullpen.plan.expression.ColumnReference;
@@ -82,8 +81,7 @@ public final class OutputSharing {
                     node.operator() instanceof PhysicalOperator.LookupJoin plan
                             ? selected.addColumns(plan.columnNames().stream())
                             : selected);
-        } else if (operator instanceof StatefulNode stateful
-                && stateful.getInstance() instanceof OverOperator over
+        } else if (operator instanceof OverOperator over
                 && over.preservesBatches()
                 && node.operator() instanceof PhysicalOperator.Over plan) {
             Stream<String> names = plan.calls().stream()

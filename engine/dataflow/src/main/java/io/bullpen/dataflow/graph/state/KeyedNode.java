@@ -12,6 +12,7 @@ import io.bullpen.runtime.KeyedOperator;
 import io.bullpen.runtime.StateTransfers;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
+import io.bullpen.runtime.over.FrameGroup;
 import io.bullpen.runtime.state.OperatorState;
 import io.bullpen.runtime.state.StoredKeys;
 import io.bullpen.state.StateFreezer;
@@ -67,6 +68,19 @@ public final class KeyedNode implements StatefulNode {
         domain = memory.getKeyDomain(links.getInput(), keyedPlan.keys());
         isNew = predecessor == null || predecessor.isNew;
         memory.addKeyedNode();
+    }
+
+    /** Returns the node of a group of OVER operators such as {@code plan}. It is never reattached, and exports no keys. */
+    public static KeyedNode ofGroup(
+            PhysicalOperator.Over plan,
+            FrameGroup group,
+            OperatorLinks links,
+            GraphMemory memory,
+            @Nullable KeyedNode predecessor) {
+        Supplier<KeyedOperator> factory = () -> {
+            throw new UnsupportedOperationException("group " + plan.groupId() + " exports no keys");
+        };
+        return new KeyedNode(plan.groupId(), plan, group, factory, links, memory, predecessor);
     }
 
     @Override

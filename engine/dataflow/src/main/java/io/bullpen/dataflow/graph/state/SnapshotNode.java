@@ -12,7 +12,6 @@ import io.bullpen.runtime.KeyFilter;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.join.JoinOperator;
-import io.bullpen.runtime.over.OverOperator;
 import io.bullpen.state.StateLog;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,7 +81,7 @@ public final class SnapshotNode extends ManagedOperator<StatefulOperator> implem
 
             case PhysicalOperator.Join join -> new JoinOperator(join, links, links);
 
-            case PhysicalOperator.Over over -> new OverOperator(over, links, links);
+            case PhysicalOperator.Over _ -> throw new IllegalArgumentException("OVER has the node of its group");
         };
     }
 

@@ -143,6 +143,11 @@ public final class StateFileReader {
             return new OperatorState(keys, getSpaces().getLast(), header);
         }
 
+        /** Returns false for a snapshot of formats 1 to 3. */
+        public boolean hasSpaces() {
+            return header != null;
+        }
+
         private List<StateSpace> getSpaces() {
             return Objects.requireNonNull(logs, "the spaces are not open");
         }

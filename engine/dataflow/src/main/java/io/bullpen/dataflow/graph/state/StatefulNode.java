@@ -47,7 +47,7 @@ public sealed interface StatefulNode extends Operator permits KeyedNode, Snapsho
 
             case PhysicalOperator.Join _ -> null;
 
-            case PhysicalOperator.Over _ -> null;
+            case PhysicalOperator.Over _ -> throw new IllegalArgumentException("OVER has the node of its group");
         };
     }
 

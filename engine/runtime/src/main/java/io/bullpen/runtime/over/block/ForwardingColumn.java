@@ -25,11 +25,6 @@ public abstract class ForwardingColumn implements ColumnReader {
     }
 
     @Override
-    public final boolean canEstimate() {
-        return getDelegate().canEstimate();
-    }
-
-    @Override
     public final @Nullable Estimates readEstimates() {
         return getDelegate().readEstimates();
     }

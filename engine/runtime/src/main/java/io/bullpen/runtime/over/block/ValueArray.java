@@ -61,21 +61,6 @@ public final class ValueArray {
         highWords = LongArrays.grow(highWords, wide ? capacity : 0, 0);
     }
 
-    /** Makes room for {@code capacity} values of an array that is not wide, and keeps the present ones. */
-    public void reserveWords(int capacity) {
-        words = LongArrays.grow(words, capacity);
-    }
-
-    /** Gives the first {@code count} values high words, unless they have them. */
-    public void widenValues(int count) {
-        if (!wide) {
-            reset(count, true);
-            for (int i = 0; i < count; i++) {
-                highWords[i] = extendWord(words[i]);
-            }
-        }
-    }
-
     /** Replaces the values by the first {@code count} rows of {@code source}. An error becomes NULL. */
     public void encodeVector(Vector source, int count) {
         long[] sourceWords = source.getWords();
@@ -87,6 +72,9 @@ public final class ValueArray {
         if (source.hasMarks()) {
             replaceMarkedWords(source.useMarks(), count, words);
             replaceMarkedWords(source.useMarks(), wide ? count : 0, highWords);
+        }
+        if (wide) {
+            dropRedundantHighWords(count);
         }
     }
 
@@ -112,26 +100,27 @@ public final class ValueArray {
         }
     }
 
-    /** Replaces the values by {@code count} of {@code rows} of {@code source}, from the index {@code first}. */
-    public void gatherValues(ValueArray source, int[] rows, int first, int count) {
+    /** Replaces the values by the first {@code count} of {@code rows} of {@code source}. They are wide only if one needs it. */
+    public void gatherValues(ValueArray source, int[] rows, int count) {
         reset(count, source.wide);
-        gatherWords(source.words, rows, first, count, words);
-        gatherWords(source.highWords, rows, first, wide ? count : 0, highWords);
-    }
-
-    /** Overwrites {@code count} values with those of {@code source}, which is wide exactly if this array is. */
-    public void copyValues(ValueArray source, int sourceIndex, int index, int count) {
-        System.arraycopy(source.words, sourceIndex, words, index, count);
+        gatherWords(source.words, rows, count, words);
         if (wide) {
-            System.arraycopy(source.highWords, sourceIndex, highWords, index, count);
+            gatherWords(source.highWords, rows, count, highWords);
+            dropRedundantHighWords(count);
         }
     }
 
-    public void fillNulls(int index, int count) {
-        Arrays.fill(words, index, index + count, NULL_WORD);
-        if (wide) {
-            Arrays.fill(highWords, index, index + count, NULL_WORD);
+    public void fillNulls(int count) {
+        reset(count, false);
+        Arrays.fill(words, 0, count, NULL_WORD);
+    }
+
+    private void dropRedundantHighWords(int count) {
+        int row = 0;
+        while (row < count && highWords[row] == extendWord(words[row])) {
+            row++;
         }
+        wide = row < count;
     }
 
     private static boolean hasPresentNullWord(Vector source, int count) {
@@ -156,9 +145,9 @@ public final class ValueArray {
         }
     }
 
-    private static void gatherWords(long[] source, int[] rows, int first, int count, long[] target) {
+    private static void gatherWords(long[] source, int[] rows, int count, long[] target) {
         for (int i = 0; i < count; i++) {
-            target[i] = source[rows[first + i]];
+            target[i] = source[rows[i]];
         }
     }
 }

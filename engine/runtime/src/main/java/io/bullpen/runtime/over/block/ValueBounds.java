@@ -1,5 +1,7 @@
 package io.bullpen.runtime.over.block;
 
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 
@@ -46,6 +48,15 @@ public record ValueBounds(long minWord, long maxWord, int highWordBits, int minE
         return minWord > maxWord ? 0 : Long.SIZE - Long.numberOfLeadingZeros(Math.max(-minWord, maxWord));
     }
 
+    public boolean isWide() {
+        return highWordBits >= 0;
+    }
+
+    /** Returns the most bits in the absolute value of an integer. */
+    public int getMagnitudeBits() {
+        return isWide() ? Long.SIZE + highWordBits : getWordBits();
+    }
+
     /** Returns false if no double so far has differed from zero. */
     public boolean hasExponents() {
         return minExponent <= maxExponent;
@@ -60,12 +71,19 @@ public record ValueBounds(long minWord, long maxWord, int highWordBits, int minE
                 Math.max(maxExponent, other.maxExponent));
     }
 
-    /** Returns true if no value within {@code other} needs more bits than one within these bounds. */
-    public boolean coversMagnitudes(ValueBounds other) {
-        return getWordBits() >= other.getWordBits()
-                && highWordBits >= other.highWordBits
-                && minExponent <= other.minExponent
-                && maxExponent >= other.maxExponent;
+    public void writeTo(ByteWriter target) {
+        for (long field : new long[] {minWord, maxWord, highWordBits, minExponent, maxExponent}) {
+            target.writeVarint(field);
+        }
+    }
+
+    public static ValueBounds readFrom(ByteReader source) {
+        return new ValueBounds(
+                source.readVarint(),
+                source.readVarint(),
+                source.readVarintAsInt(),
+                source.readVarintAsInt(),
+                source.readVarintAsInt());
     }
 
     private static int countMagnitudeBits(long[] words, int count) {

@@ -1,135 +1,203 @@
 package io.bullpen.runtime.over.function;
 
 import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
-import io.bullpen.runtime.over.block.KeyRuns;
+import io.bullpen.runtime.over.block.FrameRows;
+import io.bullpen.runtime.over.block.RowSelection;
 import io.bullpen.runtime.over.block.ValueArray;
-import io.bullpen.runtime.over.frame.ExtremeFrame;
-import io.bullpen.runtime.over.frame.Frames;
-import io.bullpen.runtime.over.history.ArgumentValues;
-import io.bullpen.runtime.over.history.ExtremeHistory;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.bullpen.runtime.over.history.ExtremeDeques;
+import io.bullpen.runtime.over.history.Ranks;
+import io.bullpen.runtime.over.history.Retention;
+import io.bullpen.state.Memory;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /**
- * MIN or MAX from an {@link ExtremeHistory}. A run is divided into <em>pieces</em>, each of which ends before its first row
- * leaves the frame. A result is the better of the piece's extreme so far and the first surviving row before the piece. So
- * no deque changes per row, and the branches are predictable.
+ * MIN or MAX, from deques that have yet to receive the tile. The extreme of a frame is in the stored deque, in a second deque of
+ * earlier rows of the run, or in the run's current <em>segment</em>, of which no row has left. A segment needs only a running
+ * maximum, whose branch is predictable. When its first row leaves, one backward pass moves it to the second deque.
  */
-final class DequeExtreme extends FrameFunction {
-    private final ArgumentValues argument;
-    private final ExtremeFrame frame;
-    private final ExtremeHistory history;
-    private final boolean isRange;
-    private final long preceding;
+public final class DequeExtreme extends FrameFunction {
+    private final Expression argument;
+    private final boolean greatest;
+    private final Frame frame;
+    private final long startNanos;
+    private final ExtremeDeques deques;
+    private final Supplier<ValueArray> values;
     private final Supplier<Vector> resultBuffer;
+    private final BufferPool.Borrower scratchBorrower;
+    private final Supplier<Scratch> scratchBuffer;
 
-    /** The rows of the previous piece that beat all later ones in it, from the last. */
-    private final IntArrayList survivors = new IntArrayList();
+    private static final class Scratch {
+        final Ranks ranks = new Ranks();
+        final Ranks extremes = new Ranks();
+        long[] rowNumbers = {};
 
-    DequeExtreme(ArgumentValues argument, ExtremeFrame frame) {
-        this.argument = argument;
-        this.frame = frame;
-        history = frame.history();
-        isRange = frame.frame().unit() == Frame.Unit.RANGE;
-        preceding = frame.frame().preceding();
-        resultBuffer = argument.bindVector(argument.getType());
+        /** The second deque is the range from {@code front} to {@code end}. */
+        int[] queuedRows = {};
+
+        int[] maxima = {};
+        int front;
+        int end;
+    }
+
+    public DequeExtreme(PhysicalOperator.StartedCall started, FrameRows rows, ExtremeDeques deques) {
+        super(rows);
+        this.deques = deques;
+        argument = Objects.requireNonNull(started.call().aggregate().argument());
+        greatest = started.call().aggregate().function() == AggregateFunction.MAX;
+        frame = started.call().frame();
+        startNanos = started.startNanos();
+        values = rows.bindValues(argument);
+        resultBuffer = rows.getBorrower().bindVector(argument.type());
+        scratchBorrower = rows.createScratchBorrower();
+        scratchBuffer = scratchBorrower.bindBuffer(Scratch.class, Scratch::new);
     }
 
     @Override
-    ColumnReader computeResults(Frames frames) {
-        KeyRuns runs = frames.getRuns();
-        KeyRuns blockRuns = argument.getKeys().getRuns();
-        long[] times = frame.times().get();
-        Vector results = resultBuffer.get();
-        results.reset(runs.getRowCount());
-        for (int run = 0; run < runs.getCount(); run++) {
-            int start = blockRuns.getStart(frames.getBlockRun(run));
-            int end = start + runs.getLength(run);
-            int resultOffset = runs.getStart(run) - start;
-            int next = computeFirstPiece(runs.getKeyId(run), start, end, times, results, resultOffset);
-            while (next < end) {
-                history.listSurvivors(argument.getBlock(), start, next, survivors);
-                start = next;
-                next = computeLaterPiece(start, end, times, results, resultOffset);
+    ColumnReader computeResults() {
+        RowSelection selection = rows.readSelection();
+        int rowCount = selection.getRowCount();
+        int[] starts = selection.getStarts();
+        Scratch scratch = scratchBuffer.get();
+        scratch.ranks.encodeValues(values.get(), rowCount, argument.type(), greatest);
+        scratch.extremes.reset(rowCount);
+        long[] records = deques.readDeques(selection.getKeyIds(), selection.getRunCount());
+        if (frame.preceding() == Frame.UNBOUNDED) {
+            extendFrames(selection, records, scratch);
+        } else {
+            long[] ordinals = frame.unit() == Frame.Unit.ROWS
+                    ? numberRows(selection, records, scratch)
+                    : rows.bindValues(PhysicalOperator.TIME).get().getWords();
+            scratch.queuedRows = IntArrays.grow(scratch.queuedRows, rowCount, 0);
+            scratch.maxima = IntArrays.grow(scratch.maxima, rowCount, 0);
+            for (int run = 0; run < selection.getRunCount(); run++) {
+                slideFrame(records[run], starts[run], starts[run + 1], ordinals, scratch);
             }
         }
+        Vector results = resultBuffer.get();
+        scratch.extremes.decodeValues(rowCount, greatest, results);
+        scratchBorrower.returnBuffers();
         return () -> results;
     }
 
-    /** Returns the row after the piece. */
-    private int computeFirstPiece(int keyId, int start, int end, long[] times, Vector results, int resultOffset) {
-        ValueArray values = argument.getBlock();
-        long[] deque = history.getDeque(keyId);
-        int dequeEnd = ExtremeHistory.getEnd(deque);
-        int entry = ExtremeHistory.getFront(deque);
-        long rowNumberOffset = argument.getKeys().getRowCount(keyId) - start - preceding;
-        long hiddenCount = frame.start().countHiddenRows(keyId);
-        int best = -1;
-        int row = start;
-        for (; row < end && isInFrame(start, row, times); row++) {
-            long firstNumber = isRange ? hiddenCount : Math.max(hiddenCount, rowNumberOffset + row);
-            long firstNanos = isRange ? ExtremeHistory.subtractRange(times[row], preceding) : Long.MIN_VALUE;
-            if (entry < dequeEnd && ExtremeHistory.precedesFrame(deque, entry, firstNumber, firstNanos)) {
-                entry = history.findEntry(deque, entry, firstNumber, firstNanos);
-            }
-            best = chooseBetterRow(values, best, row);
-            if (entry < dequeEnd) {
-                long high = history.getHighWord(deque, entry);
-                long low = ExtremeHistory.getLowWord(deque, entry);
-                if (best < 0 || history.beatsValue(high, low, values.getHighWord(best), values.getWords()[best])) {
-                    results.setWide(row + resultOffset, high, low);
-                    continue;
+    @Override
+    void skipResults() {}
+
+    private static long[] numberRows(RowSelection selection, long[] records, Scratch scratch) {
+        scratch.rowNumbers = LongArrays.grow(scratch.rowNumbers, selection.getRowCount(), 0);
+        int[] runsByRow = selection.getRunsByRow();
+        for (int row = 0; row < selection.getRowCount(); row++) {
+            int run = runsByRow[row];
+            scratch.rowNumbers[row] =
+                    ExtremeDeques.getRowCount(records[run]) + row - selection.getStarts()[run];
+        }
+        return scratch.rowNumbers;
+    }
+
+    private static void extendFrames(RowSelection selection, long[] records, Scratch scratch) {
+        long[] highWords = scratch.ranks.getHighWords();
+        long[] lowWords = scratch.ranks.getLowWords();
+        int[] starts = selection.getStarts();
+        for (int run = 0; run < selection.getRunCount(); run++) {
+            long entry = ExtremeDeques.getFront(records[run]);
+            boolean empty = entry == ExtremeDeques.getEnd(records[run]);
+            long high = empty ? Ranks.NONE : Memory.getLong(entry + ExtremeDeques.HIGH_WORD);
+            long low = empty ? Ranks.NONE : Memory.getLong(entry + ExtremeDeques.LOW_WORD);
+            for (int row = starts[run]; row < starts[run + 1]; row++) {
+                if (Ranks.exceeds(highWords[row], lowWords[row], high, low)) {
+                    high = highWords[row];
+                    low = lowWords[row];
                 }
-                entry = dequeEnd;
+                scratch.extremes.getHighWords()[row] = high;
+                scratch.extremes.getLowWords()[row] = low;
             }
-            writeResult(values, best, results, row + resultOffset);
         }
-        return row;
     }
 
-    /** Returns the row after the piece. */
-    private int computeLaterPiece(int start, int end, long[] times, Vector results, int resultOffset) {
-        ValueArray values = argument.getBlock();
-        int best = -1;
-        int row = start;
-        for (; row < end && isInFrame(start, row, times); row++) {
-            while (!survivors.isEmpty() && !isInFrame(survivors.topInt(), row, times)) {
-                survivors.popInt();
+    private void slideFrame(long record, int start, int end, long[] ordinals, Scratch scratch) {
+        long[] highWords = scratch.ranks.getHighWords();
+        long[] lowWords = scratch.ranks.getLowWords();
+        long[] extremeHighWords = scratch.extremes.getHighWords();
+        long[] extremeLowWords = scratch.extremes.getLowWords();
+        long preceding = frame.preceding();
+        long entry = ExtremeDeques.getFront(record);
+        long endEntry = ExtremeDeques.getEnd(record);
+        scratch.front = 0;
+        scratch.end = 0;
+        int segmentStart = start;
+        long segmentHigh = Ranks.NONE;
+        long segmentLow = Ranks.NONE;
+        for (int row = start; row < end; ) {
+            long firstOrdinal = Retention.subtractRange(ordinals[row], preceding);
+            if (ordinals[segmentStart] < firstOrdinal) {
+                queueSegment(segmentStart, row, scratch);
+                segmentStart = row;
+                segmentHigh = Ranks.NONE;
+                segmentLow = Ranks.NONE;
             }
-            best = chooseBetterRow(values, best, row);
-            int extreme = survivors.isEmpty() ? best : chooseBetterRow(values, best, survivors.topInt());
-            writeResult(values, extreme, results, row + resultOffset);
+            while (scratch.front < scratch.end && ordinals[scratch.queuedRows[scratch.front]] < firstOrdinal) {
+                scratch.front++;
+            }
+            entry = deques.findEntry(entry, endEntry, firstOrdinal, startNanos);
+            long high = segmentHigh;
+            long low = segmentLow;
+            long oldestOrdinal = ordinals[segmentStart];
+            if (scratch.front < scratch.end) {
+                int queued = scratch.queuedRows[scratch.front];
+                if (Ranks.exceeds(highWords[queued], lowWords[queued], high, low)) {
+                    high = highWords[queued];
+                    low = lowWords[queued];
+                    oldestOrdinal = ordinals[queued];
+                }
+            }
+            if (entry < endEntry) {
+                long entryHigh = Memory.getLong(entry + ExtremeDeques.HIGH_WORD);
+                long entryLow = Memory.getLong(entry + ExtremeDeques.LOW_WORD);
+                if (Ranks.exceeds(entryHigh, entryLow, high, low)) {
+                    high = entryHigh;
+                    low = entryLow;
+                    oldestOrdinal = deques.getOrdinal(entry);
+                }
+            }
+            // Until then, neither the extreme nor a row of the segment leaves.
+            long lastOrdinal = Math.min(oldestOrdinal, Long.MAX_VALUE - preceding) + preceding;
+            do {
+                if (Ranks.exceeds(highWords[row], lowWords[row], segmentHigh, segmentLow)) {
+                    segmentHigh = highWords[row];
+                    segmentLow = lowWords[row];
+                    if (Ranks.exceeds(segmentHigh, segmentLow, high, low)) {
+                        high = segmentHigh;
+                        low = segmentLow;
+                    }
+                }
+                extremeHighWords[row] = high;
+                extremeLowWords[row] = low;
+            } while (++row < end && ordinals[row] <= lastOrdinal);
         }
-        return row;
     }
 
-    private boolean isInFrame(int earlierRow, int row, long[] times) {
-        return isRange
-                ? Long.compareUnsigned(times[row] - times[earlierRow], preceding) <= 0
-                : row - earlierRow <= preceding;
-    }
-
-    /** {@code best} is a row that is not NULL, or -1. So is the result. */
-    private int chooseBetterRow(ValueArray values, int best, int row) {
-        if (values.isNull(row)) {
-            return best;
-        }
-        long[] words = values.getWords();
-        return best < 0
-                        || history.beatsValue(
-                                values.getHighWord(row), words[row], values.getHighWord(best), words[best])
-                ? row
-                : best;
-    }
-
-    private static void writeResult(ValueArray values, int row, Vector results, int resultRow) {
-        if (row < 0) {
-            results.setWide(resultRow, 0, 0);
-            results.setMark(resultRow, Vector.NULL);
-        } else {
-            results.setWide(resultRow, values.getHighWord(row), values.getWords()[row]);
+    private static void queueSegment(int start, int end, Scratch scratch) {
+        long[] highWords = scratch.ranks.getHighWords();
+        long[] lowWords = scratch.ranks.getLowWords();
+        int[] queuedRows = scratch.queuedRows;
+        for (int index = scratch.ranks.listSuffixMaxima(start, end, scratch.maxima) - 1; index >= 0; index--) {
+            int row = scratch.maxima[index];
+            while (scratch.end > scratch.front) {
+                int last = queuedRows[scratch.end - 1];
+                if (Ranks.exceeds(highWords[last], lowWords[last], highWords[row], lowWords[row])) {
+                    break;
+                }
+                scratch.end--;
+            }
+            queuedRows[scratch.end++] = row;
         }
     }
 }

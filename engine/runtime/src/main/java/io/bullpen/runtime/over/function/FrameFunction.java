@@ -1,131 +1,48 @@
 package io.bullpen.runtime.over.function;
 
-import io.bullpen.plan.expression.AggregateCall;
-import io.bullpen.plan.expression.OverCall;
 import io.bullpen.runtime.ColumnReader;
-import io.bullpen.runtime.over.block.KeyRuns;
-import io.bullpen.runtime.over.frame.ExtremeFrame;
-import io.bullpen.runtime.over.frame.FrameBounds;
-import io.bullpen.runtime.over.frame.Frames;
-import io.bullpen.runtime.over.history.ArgumentValues;
-import io.bullpen.runtime.over.sum.FrameSum;
-import io.bullpen.runtime.over.sum.SumFormat;
-import java.util.BitSet;
-import java.util.List;
+import io.bullpen.runtime.over.block.ForwardingColumn;
+import io.bullpen.runtime.over.block.FrameRows;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An algorithm for one call. It may keep state for a key, which it then <em>tracks</em>. It must see every run of a tracked
- * key. The state of a bounded frame is only a cache, because the history has all its rows.
- */
-abstract class FrameFunction {
-    private final BitSet trackedKeys = new BitSet();
+/** The results of one call for some rows of each tile, which are computed when they are first read. There must be a row then. */
+public abstract class FrameFunction extends ForwardingColumn {
+    final FrameRows rows;
+    private @Nullable ColumnReader results;
 
-    /** Returns the fastest function for the values and frames so far. */
-    static FrameFunction create(
-            OverCall call, List<ArgumentValues> arguments, FrameBounds bounds, boolean sharesRecords) {
-        ArgumentValues argument = arguments.getFirst();
-        if (bounds.isUnbounded()) {
-            return RunningExtreme.supportsCall(call.aggregate().function(), argument.getType())
-                    ? new RunningExtreme(call.aggregate().function(), argument)
-                    : new AccumulatorTable(call, arguments);
+    FrameFunction(FrameRows rows) {
+        this.rows = rows;
+    }
+
+    public final FrameRows getRows() {
+        return rows;
+    }
+
+    /** Lets the function see the rows of the tile if no result was read. It precedes the return of their buffers. */
+    public final void finishTile() {
+        if (results == null && rows.readSelection().getRowCount() > 0) {
+            skipResults();
         }
-        ExtremeFrame extremeFrame = bounds.getExtremeFrame();
-        if (extremeFrame != null) {
-            return new DequeExtreme(argument, extremeFrame);
-        }
-        AggregateCall aggregate = call.aggregate();
-        return switch (aggregate.function()) {
-            case COUNT, SUM, AVG -> {
-                if (!argument.hasValues()) {
-                    yield new FrameSize(argument);
-                }
-                SumFormat format = SumFormat.chooseFormat(aggregate.function(), argument, bounds.getMaxSize());
-                yield format == null
-                        ? new AccumulatorTable(call, arguments)
-                        : new SlidingSum(aggregate, argument, bounds, format, sharesRecords);
-            }
-            case MIN, MAX ->
-                SlidingExtreme.supportsValues(argument)
-                        ? new SlidingExtreme(aggregate.function(), argument)
-                        : new AccumulatorTable(call, arguments);
-            case LAG ->
-                new FrameValue(
-                        argument,
-                        frames -> frames.loadPrecedingValues((int) call.frame().preceding()));
-            case FIRST_VALUE -> new FrameValue(argument, Frames::loadFirstValues);
-            case LAST_VALUE -> throw new IllegalArgumentException("LAST_VALUE is its argument, and needs no frame");
-            default -> new AccumulatorTable(call, arguments);
-        };
+        results = null;
     }
 
-    /** Returns a result per row of {@code frames}, which is valid until the next call or the end of the block. */
-    abstract ColumnReader computeResults(Frames frames);
-
-    /** Updates the state of the keys of {@code frames}, whose results are not needed. */
-    void skipResults(Frames frames) {
-        computeResults(frames);
-    }
-
-    /** Returns false if values or frames have grown, so that another function must replace this one. */
-    boolean isApplicable() {
-        return true;
-    }
-
-    /** Returns true if the function would cause fewer cache misses with its fields in the operator's key records. */
-    boolean hasOwnRecords() {
-        return false;
-    }
-
-    /** Frees the function's part of the key records, after which it must not be used. */
-    void releaseFields() {}
-
-    long getRetainedBytes() {
+    /** Returns the heap that {@link #clearCache} frees. */
+    public long getCacheBytes() {
         return 0;
     }
 
-    /** Returns the state of a key if it is a sum of integers, which is cheaper to keep than to compute again. */
-    @Nullable
-    FrameSum exportSum(int keyId) {
-        return null;
-    }
+    public void clearCache() {}
 
-    /** Tracks a key from a sum of its last frame, if this function can use one. */
-    void importSum(int keyId, FrameSum sum) {}
-
-    /** Takes over the sums of a function for the same call. */
-    final void importSums(FrameFunction previous) {
-        previous.trackedKeys.stream().forEach(keyId -> {
-            FrameSum sum = previous.exportSum(keyId);
-            if (sum != null) {
-                importSum(keyId, sum);
-            }
-        });
-    }
-
-    final boolean tracksAnyKey() {
-        return !trackedKeys.isEmpty();
-    }
-
-    final boolean tracksKey(int keyId) {
-        return trackedKeys.get(keyId);
-    }
-
-    /** Returns the first run from {@code firstRun} for whose key {@link #tracksKey} is {@code tracked}, or the run count. */
-    final int findRun(KeyRuns runs, int firstRun, boolean tracked) {
-        int run = firstRun;
-        while (run < runs.getCount() && tracksKey(runs.getKeyId(run)) != tracked) {
-            run++;
+    @Override
+    protected final ColumnReader getDelegate() {
+        if (results == null) {
+            results = computeResults();
         }
-        return run;
+        return results;
     }
 
-    final void trackKey(int keyId) {
-        trackedKeys.set(keyId);
-    }
+    abstract ColumnReader computeResults();
 
-    /** Discards the state of a key, if it has any. */
-    void removeKey(int keyId) {
-        trackedKeys.clear(keyId);
-    }
+    /** Updates the state of the keys of the tile, whose results are not needed. */
+    abstract void skipResults();
 }

@@ -2,226 +2,215 @@ package io.bullpen.runtime.over.function;
 
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.OverCall;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.Estimates;
 import io.bullpen.runtime.over.block.EstimateBuffer;
-import io.bullpen.runtime.over.block.KeyRuns;
+import io.bullpen.runtime.over.block.RowSelection;
 import io.bullpen.runtime.over.block.ValueArray;
-import io.bullpen.runtime.over.block.ValueBounds;
-import io.bullpen.runtime.over.frame.FrameBounds;
-import io.bullpen.runtime.over.frame.Frames;
-import io.bullpen.runtime.over.history.ArgumentValues;
-import io.bullpen.runtime.over.key.KeyRecords;
+import io.bullpen.runtime.over.history.FrameCursor;
+import io.bullpen.runtime.over.history.KeySlots;
 import io.bullpen.runtime.over.sum.FrameSum;
 import io.bullpen.runtime.over.sum.SumDigits;
 import io.bullpen.runtime.over.sum.SumFormat;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * COUNT, SUM or AVG of a bounded frame. A key's state is the sum of its last frame, in a {@link SumFormat}. For each digit,
- * one pass computes what each row changes, and another adds those changes up. Sums are divided and rounded only when read.
+ * COUNT, SUM or AVG of a bounded frame. A key's slots have the sum of its last frame, in a {@link SumFormat}. For each digit, one
+ * pass computes what each row changes, and another adds those changes up. Sums are divided and rounded only when they are read.
  */
-final class SlidingSum extends FrameFunction implements ColumnReader {
-    /** A frame is summed in pieces of this many rows, which stay in the cache. */
-    private static final int PIECE_ROWS = 1 << 10;
+public final class SlidingSum extends FrameFunction {
+    /** A slot holds its digit XOR this, so that the 0 of a key without a sum is a digit that hardly any frame has. */
+    private static final long NO_SUM = Long.MIN_VALUE;
 
-    private final AggregateCall call;
-    private final ArgumentValues argument;
-    private final FrameBounds bounds;
-    private final SumFormat format;
-    private final KeyRecords ownRecords = new KeyRecords();
-    private final KeyRecords records;
-    private final int[] digitFields;
+    private final OverCall call;
+    private final Expression argument;
+    private final FrameCursor cursor;
+    private final int column;
+    private final Function<String, KeySlots> slotFactory;
+    private final Supplier<ValueArray> values;
     private final Supplier<SumDigits> sumBuffer;
-    private final Supplier<Vector> resultBuffer;
-    private final Supplier<EstimateBuffer> estimateBuffer;
-    /** Lends {@code scratchBuffer} for one call only, so that all calls use the same memory. */
     private final BufferPool.Borrower scratchBorrower;
-
     private final Supplier<Scratch> scratchBuffer;
-    private ValueBounds checkedBounds;
-    private int checkedSize;
-    private int rowCount;
-    private boolean hasResults;
-    private @Nullable Estimates estimates;
+    private final Results results;
+
+    /** Is null, and {@code fallback} is not, once no format can hold the values. */
+    private @Nullable SumFormat format;
+
+    private @Nullable SlidingAccumulators fallback;
+    private KeySlots[] digitSlots = {};
 
     private static final class Scratch {
-
         final SumDigits digits = new SumDigits();
         final SumDigits runSums = new SumDigits();
-        int[] leavingEnds = {};
+        final ValueArray values = new ValueArray();
+        long[] addresses = {};
     }
 
-    SlidingSum(
-            AggregateCall call, ArgumentValues argument, FrameBounds bounds, SumFormat format, boolean sharesRecords) {
+    /** {@code slotFactory} opens slots under a name that is unique within this call and cursor. */
+    public SlidingSum(OverCall call, FrameCursor cursor, int column, Function<String, KeySlots> slotFactory) {
+        super(cursor.getRows());
         this.call = call;
-        this.argument = argument;
-        this.bounds = bounds;
-        this.format = format;
-        checkedBounds = argument.getHistory().getBounds();
-        checkedSize = bounds.getMaxSize();
-        records = sharesRecords ? argument.getKeys().getRecords() : ownRecords;
-        digitFields = new int[format.getDigitCount()];
-        Arrays.setAll(digitFields, _ -> records.allocateField());
-        sumBuffer = argument.getKeys().getBorrower().bindBuffer(SumDigits.class, SumDigits::new);
-        resultBuffer = argument.bindVector(call.type());
-        estimateBuffer = argument.getKeys().getBorrower().bindBuffer(EstimateBuffer.class, EstimateBuffer::new);
-        scratchBorrower = argument.getKeys().getPool().createBorrower();
+        this.cursor = cursor;
+        this.column = column;
+        this.slotFactory = slotFactory;
+        argument = Objects.requireNonNull(call.aggregate().argument());
+        values = rows.bindValues(argument);
+        sumBuffer = rows.getBorrower().bindBuffer(SumDigits.class, SumDigits::new);
+        scratchBorrower = rows.createScratchBorrower();
         scratchBuffer = scratchBorrower.bindBuffer(Scratch.class, Scratch::new);
+        results = new Results();
+        updateFormat();
+    }
+
+    public static boolean supportsCall(AggregateCall call) {
+        return call.function() == AggregateFunction.COUNT
+                || call.function() == AggregateFunction.SUM
+                || call.function() == AggregateFunction.AVG;
     }
 
     @Override
-    boolean isApplicable() {
-        ValueBounds valueBounds = argument.getHistory().getBounds();
-        if (checkedBounds.coversMagnitudes(valueBounds) && checkedSize == bounds.getMaxSize()) {
-            return true;
+    public long getCacheBytes() {
+        long byteCount = fallback == null ? 0 : fallback.getCacheBytes();
+        for (KeySlots slots : digitSlots) {
+            byteCount += slots.getHeapBytes();
         }
-        checkedBounds = valueBounds;
-        checkedSize = bounds.getMaxSize();
-        return format.equals(SumFormat.chooseFormat(call.function(), argument, bounds.getMaxSize()));
+        return byteCount;
     }
 
     @Override
-    void releaseFields() {
-        Arrays.stream(digitFields).forEach(records::releaseField);
-    }
-
-    @Override
-    void removeKey(int keyId) {
-        if (tracksKey(keyId)) {
-            super.removeKey(keyId);
-            records.setField(keyId, digitFields[0], 0);
-        }
-    }
-
-    @Override
-    @Nullable
-    FrameSum exportSum(int keyId) {
-        return tracksKey(keyId)
-                ? format.joinDigits(
-                        records.getField(keyId, digitFields[0]) ^ Long.MIN_VALUE,
-                        records.getField(keyId, digitFields[digitFields.length - 1]) ^ Long.MIN_VALUE)
-                : null;
-    }
-
-    @Override
-    void importSum(int keyId, FrameSum sum) {
-        trackKey(keyId);
-        records.reserveKeys(keyId + 1);
-        for (int digit = 0; digit < digitFields.length; digit++) {
-            records.setField(keyId, digitFields[digit], format.extractDigit(sum, digit) ^ Long.MIN_VALUE);
+    public void clearCache() {
+        Arrays.stream(digitSlots).filter(slots -> slots.getHeapBytes() > 0).forEach(KeySlots::clear);
+        if (fallback != null) {
+            fallback.clearCache();
         }
     }
 
     @Override
-    boolean hasOwnRecords() {
-        return records.equals(ownRecords);
-    }
-
-    @Override
-    long getRetainedBytes() {
-        return ownRecords.getRetainedBytes();
-    }
-
-    @Override
-    ColumnReader computeResults(Frames frames) {
-        KeyRuns runs = frames.getRuns();
-        rowCount = runs.getRowCount();
-        hasResults = false;
-        estimates = null;
-        Scratch scratch = scratchBuffer.get();
-        loadPreviousSums(frames, scratch);
-        SumDigits sums = sumBuffer.get();
-        if (frames.isRange()) {
-            format.splitValues(frames.getValues(), rowCount, sums);
-            subtractLeavingValues(frames, scratch, sums);
-        } else {
-            // Each row displaces one value from a full ROWS frame.
-            format.splitDifferences(
-                    frames.getValues(),
-                    frames.loadPrecedingValues(frames.getRowLimit()),
-                    rowCount,
-                    sums,
-                    scratch.digits);
+    ColumnReader computeResults() {
+        updateFormat();
+        if (fallback != null) {
+            return fallback.computeResults();
         }
-        for (int digit = 0; digit < digitFields.length; digit++) {
-            long[] runSums = scratch.runSums.getLane(digit);
-            accumulateChanges(runs, runSums, sums.getLane(digit));
-            flipSigns(runSums, runs.getCount());
-            records.scatterField(runSums, runs.getKeyIds(), runs.getCount(), digitFields[digit]);
-        }
-        scratchBorrower.returnBuffers();
-        return this;
-    }
-
-    @Override
-    public Vector read() {
-        Vector results = resultBuffer.get();
-        if (!hasResults) {
-            hasResults = true;
-            results.reset(rowCount);
-            format.writeResults(sumBuffer.get(), rowCount, results);
-        }
+        computeSums(Objects.requireNonNull(format));
+        results.discardResults();
         return results;
     }
 
     @Override
-    public void gatherRows(int[] rows, int count, Vector target) {
-        if (hasResults) {
-            target.gather(resultBuffer.get(), rows, count);
+    void skipResults() {
+        updateFormat();
+        if (fallback != null) {
+            fallback.skipResults();
+        } else {
+            computeSums(Objects.requireNonNull(format));
+        }
+    }
+
+    /** Follows the growth of the values and the frames. Sums of integers are converted, and others are computed again. */
+    private void updateFormat() {
+        SumFormat previous = format;
+        format = fallback != null
+                ? null
+                : SumFormat.chooseFormat(
+                        call.aggregate().function(),
+                        argument.type(),
+                        cursor.getHistory().getBounds(column),
+                        Math.max(1, cursor.getMaxSize()));
+        if (fallback != null || (format != null && format.equals(previous))) {
             return;
         }
-        SumDigits sums = scratchBuffer.get().digits;
-        sums.gatherRows(sumBuffer.get(), digitFields.length, rows, count);
-        target.reset(count);
-        format.writeResults(sums, count, target);
-        scratchBorrower.returnBuffers();
+        KeySlots[] previousSlots = digitSlots;
+        digitSlots = new KeySlots[format == null ? 0 : format.getDigitCount()];
+        Arrays.setAll(digitSlots, digit -> slotFactory.apply(format + " " + digit));
+        if (format == null) {
+            fallback = new SlidingAccumulators(call, cursor, List.of(column));
+        } else if (previous != null) {
+            convertSums(previous, previousSlots, format);
+        }
+        Arrays.stream(previousSlots).forEach(KeySlots::clear);
     }
 
-    @Override
-    public @Nullable Estimates readEstimates() {
-        if (estimates == null) {
-            estimates = format.estimateResults(sumBuffer.get(), rowCount, call.type(), estimateBuffer.get());
-        }
-        return estimates;
-    }
-
-    /** Loads the sum of the frame before each run, and computes those of the keys that are not tracked. */
-    private void loadPreviousSums(Frames frames, Scratch scratch) {
-        KeyRuns runs = frames.getRuns();
-        int[] keyIds = runs.getKeyIds();
-        int runCount = runs.getCount();
-        if (records.size() < argument.getKeys().size()) {
-            records.reserveKeys(Arrays.stream(keyIds, 0, runCount).max().orElse(0) + 1);
-        }
-        boolean hasUntrackedKeys = false;
-        for (int digit = digitFields.length - 1; digit >= 0; digit--) {
-            long[] sums = scratch.runSums.reserveLane(digit, runCount);
-            records.gatherField(keyIds, runCount, digitFields[digit], sums);
-            hasUntrackedKeys = flipSigns(sums, runCount);
-        }
-        long[] lowerSums = scratch.runSums.getLane(0);
-        for (int run = 0; hasUntrackedKeys && run < runCount; run++) {
-            if (lowerSums[run] == Long.MIN_VALUE) {
-                sumPreviousFrame(frames, run, scratch);
+    private void convertSums(SumFormat previous, KeySlots[] previousSlots, SumFormat next) {
+        for (int keyId = 0; keyId < previousSlots[0].getKeyLimit(); keyId++) {
+            long lower = previousSlots[0].getSlot(keyId);
+            FrameSum sum = lower == 0
+                    ? null
+                    : previous.joinDigits(
+                            lower ^ NO_SUM, previousSlots[previousSlots.length - 1].getSlot(keyId) ^ NO_SUM);
+            for (int digit = 0; sum != null && digit < digitSlots.length; digit++) {
+                digitSlots[digit].setSlot(keyId, next.extractDigit(sum, digit) ^ NO_SUM);
             }
         }
     }
 
-    private void sumPreviousFrame(Frames frames, int run, Scratch scratch) {
-        int size = frames.getPreviousSizes()[run];
-        trackKey(frames.getRuns().getKeyId(run));
-        for (int digit = 0; digit < digitFields.length; digit++) {
+    private void computeSums(SumFormat current) {
+        RowSelection selection = rows.readSelection();
+        int rowCount = selection.getRowCount();
+        Scratch scratch = scratchBuffer.get();
+        loadPreviousSums(current, selection, scratch);
+        SumDigits sums = sumBuffer.get();
+        cursor.readLeavingValues(column, scratch.values);
+        int[] leavingEnds = cursor.getLeavingEnds();
+        if (leavingEnds == null) {
+            current.splitDifferences(values.get(), scratch.values, rowCount, sums, scratch.digits);
+        } else {
+            current.splitValues(values.get(), rowCount, sums);
+            current.splitValues(scratch.values, leavingEnds[rowCount - 1], scratch.digits);
+        }
+        scratch.addresses = LongArrays.grow(scratch.addresses, selection.getRunCount(), 0);
+        for (int digit = 0; digit < digitSlots.length; digit++) {
+            if (leavingEnds != null) {
+                subtractLeavingValues(scratch.digits.getLane(digit), leavingEnds, rowCount, sums.getLane(digit));
+            }
+            long[] runSums = scratch.runSums.getLane(digit);
+            accumulateChanges(selection, runSums, sums.getLane(digit));
+            flipSigns(runSums, selection.getRunCount());
+            digitSlots[digit].storeSlots(selection.getKeyIds(), selection.getRunCount(), runSums, scratch.addresses);
+        }
+        scratchBorrower.returnBuffers();
+    }
+
+    /** Loads the sum of the frame before each run, and computes those that are unknown. */
+    private void loadPreviousSums(SumFormat current, RowSelection selection, Scratch scratch) {
+        int runCount = selection.getRunCount();
+        IntArrayList resetRuns = cursor.listResetRuns();
+        boolean lacksSums = false;
+        for (int digit = digitSlots.length - 1; digit >= 0; digit--) {
+            long[] sums = scratch.runSums.reserveLane(digit, runCount);
+            digitSlots[digit].loadSlots(
+                    selection.getKeyIds(), runCount, cursor.getHistory().getKeyLimit(), sums);
+            lacksSums = flipSigns(sums, runCount);
+        }
+        long[] lowerSums = scratch.runSums.getLane(0);
+        for (int index = 0; index < resetRuns.size(); index++) {
+            lowerSums[resetRuns.getInt(index)] = NO_SUM;
+        }
+        for (int run = 0; (lacksSums || !resetRuns.isEmpty()) && run < runCount; run++) {
+            if (lowerSums[run] == NO_SUM) {
+                sumPreviousFrame(current, run, scratch);
+            }
+        }
+    }
+
+    private void sumPreviousFrame(SumFormat current, int run, Scratch scratch) {
+        for (int digit = 0; digit < digitSlots.length; digit++) {
             scratch.runSums.getLane(digit)[run] = 0;
         }
-        for (int first = 0; first < size; first += PIECE_ROWS) {
-            int count = Math.min(PIECE_ROWS, size - first);
-            format.splitValues(frames.loadPreviousValues(run, first, count), count, scratch.digits);
-            for (int digit = 0; digit < digitFields.length; digit++) {
+        cursor.visitPreviousFrame(run, count -> {
+            cursor.readPiece(column, count, scratch.values);
+            current.splitValues(scratch.values, count, scratch.digits);
+            for (int digit = 0; digit < digitSlots.length; digit++) {
                 long[] lane = scratch.digits.getLane(digit);
                 long sum = 0;
                 for (int i = 0; i < count; i++) {
@@ -229,50 +218,40 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
                 }
                 scratch.runSums.getLane(digit)[run] += sum;
             }
-        }
+        });
     }
 
     /** Any number of values can leave at a row. A difference of prefix sums adds them up without a branch. */
-    private void subtractLeavingValues(Frames frames, Scratch scratch, SumDigits changes) {
-        scratch.leavingEnds = IntArrays.grow(scratch.leavingEnds, rowCount, 0);
-        int[] ends = scratch.leavingEnds;
-        ValueArray leaving = frames.loadLeavingValues(ends);
-        int leavingCount = ends[rowCount - 1];
-        format.splitValues(leaving, leavingCount, scratch.digits);
-        for (int digit = 0; digit < digitFields.length; digit++) {
-            long[] prefixSums = scratch.digits.getLane(digit);
-            long sum = 0;
-            for (int i = 0; i <= leavingCount; i++) {
-                long addend = prefixSums[i];
-                prefixSums[i] = sum;
-                sum += addend;
-            }
-            long[] lane = changes.getLane(digit);
-            long previousSum = 0;
-            for (int row = 0; row < rowCount; row++) {
-                long nextSum = prefixSums[ends[row]];
-                lane[row] -= nextSum - previousSum;
-                previousSum = nextSum;
-            }
+    private static void subtractLeavingValues(long[] leaving, int[] ends, int rowCount, long[] changes) {
+        long sum = 0;
+        for (int i = 0, count = ends[rowCount - 1]; i <= count; i++) {
+            long addend = leaving[i];
+            leaving[i] = sum;
+            sum += addend;
+        }
+        long previousSum = 0;
+        for (int row = 0; row < rowCount; row++) {
+            long nextSum = leaving[ends[row]];
+            changes[row] -= nextSum - previousSum;
+            previousSum = nextSum;
         }
     }
 
     /** Replaces the change at each row by the sum of its frame, and advances {@code runSums} to the end of each run. */
-    private static void accumulateChanges(KeyRuns runs, long[] runSums, long[] lane) {
-        if (!runs.areLong()) {
-            int[] runsByRow = runs.getRunsByRow();
-            int count = runs.getRowCount();
-            for (int row = 0; row < count; row++) {
+    private static void accumulateChanges(RowSelection selection, long[] runSums, long[] lane) {
+        if (!selection.hasLongRuns()) {
+            int[] runsByRow = selection.getRunsByRow();
+            for (int row = 0, count = selection.getRowCount(); row < count; row++) {
                 long sum = runSums[runsByRow[row]] + lane[row];
                 runSums[runsByRow[row]] = sum;
                 lane[row] = sum;
             }
             return;
         }
-        for (int run = 0; run < runs.getCount(); run++) {
-            int end = runs.getEnd(run);
+        int[] starts = selection.getStarts();
+        for (int run = 0; run < selection.getRunCount(); run++) {
             long sum = runSums[run];
-            for (int row = runs.getStart(run); row < end; row++) {
+            for (int row = starts[run], end = starts[run + 1]; row < end; row++) {
                 sum += lane[row];
                 lane[row] = sum;
             }
@@ -280,13 +259,67 @@ final class SlidingSum extends FrameFunction implements ColumnReader {
         }
     }
 
-    /** Flips the sign bits, so that the 0 of a new record is a digit that hardly any frame has. Returns true if one is 0. */
+    /** Converts between slots and digits. Returns true if a word was 0. */
     private static boolean flipSigns(long[] words, int count) {
         long zeroBits = 0;
         for (int i = 0; i < count; i++) {
             zeroBits |= (words[i] - 1) & ~words[i];
-            words[i] ^= Long.MIN_VALUE;
+            words[i] ^= NO_SUM;
         }
         return zeroBits < 0;
+    }
+
+    /** The results of the sums of the current tile. */
+    private final class Results implements ColumnReader {
+        private final Supplier<Vector> resultBuffer =
+                rows.getBorrower().bindVector(call.aggregate().type());
+        private final Supplier<EstimateBuffer> estimateBuffer =
+                rows.getBorrower().bindBuffer(EstimateBuffer.class, EstimateBuffer::new);
+        private boolean hasResults;
+        private @Nullable Estimates estimates;
+
+        void discardResults() {
+            hasResults = false;
+            estimates = null;
+        }
+
+        @Override
+        public Vector read() {
+            if (!hasResults) {
+                hasResults = true;
+                writeResults(sumBuffer.get(), rows.readSelection().getRowCount(), resultBuffer.get());
+            }
+            return resultBuffer.get();
+        }
+
+        @Override
+        public void gatherRows(int[] selectedRows, int count, Vector target) {
+            if (hasResults) {
+                target.gather(resultBuffer.get(), selectedRows, count);
+                return;
+            }
+            SumDigits sums = scratchBuffer.get().digits;
+            sums.gatherRows(sumBuffer.get(), digitSlots.length, selectedRows, count);
+            writeResults(sums, count, target);
+            scratchBorrower.returnBuffers();
+        }
+
+        @Override
+        public @Nullable Estimates readEstimates() {
+            if (estimates == null) {
+                estimates = Objects.requireNonNull(format)
+                        .estimateResults(
+                                sumBuffer.get(),
+                                rows.readSelection().getRowCount(),
+                                call.aggregate().type(),
+                                estimateBuffer.get());
+            }
+            return estimates;
+        }
+
+        private void writeResults(SumDigits sums, int count, Vector target) {
+            target.reset(count);
+            Objects.requireNonNull(format).writeResults(sums, count, target);
+        }
     }
 }

@@ -1,2 +1,2 @@
-/** Computes the results of OVER calls from their frames, for the keys whose results are read. */
+/** Computes the results of calls from the rows of a tile and the state of their group. */
 package io.bullpen.runtime.over.function;

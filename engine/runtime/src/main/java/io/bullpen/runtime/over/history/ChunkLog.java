@@ -1,227 +1,181 @@
 package io.bullpen.runtime.over.history;
 
-import io.bullpen.data.ByteReader;
-import io.bullpen.data.ByteSlice;
-import io.bullpen.data.ByteWriter;
-import io.bullpen.runtime.over.block.ValueArray;
-import io.bullpen.state.StateLog;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.objects.ObjectArrays;
-import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
+import static io.bullpen.runtime.MaskKernels.LONGS;
+import static io.bullpen.runtime.over.history.RowFormats.ADDRESS_BITS;
+import static io.bullpen.runtime.over.history.RowFormats.ADDRESS_MASK;
+import static io.bullpen.runtime.over.history.RowFormats.FORMAT_BITS;
+import static io.bullpen.runtime.over.history.RowFormats.FORMAT_MASK;
+
+import io.bullpen.state.EntryLog;
+import io.bullpen.state.Memory;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
 
 /**
- * The sealed chunks of all keys of a history, in the order in which they were sealed. That is about the order in which RANGE
- * frames read and discard them, so evicted pages return in sequence and are freed whole. A key numbers its chunks
- * consecutively, and its <em>directory</em> has the location of each at the index of that number modulo its length.
+ * The chunks of a history. A chunk has up to 64 consecutive rows of one key, and a <em>tag</em> describes its layout. The last
+ * chunk of a key is <em>open</em>, and part of its record. The others are <em>sealed</em> in a log, and never change.
  *
  * <pre>
- * location: | address: 52 bits | length: 12 bits |    chunk: | low words | high words, if any |, as by ChunkCodec
+ * chunk:           | for each lane: a bit per row: 64 bits | rows |
+ * tag:             | lane count: 7 bits | format of the rows: 9 bits |
+ * entry:           | position in the log / 8: 48 bits | tag |              is stored
+ * chunk reference: | tag | address: 48 bits |                              is valid as long as an address
  * </pre>
  */
 final class ChunkLog {
-    private static final int LENGTH_BITS = 12;
-    private static final int ARRAY_HEADER_BYTES = 16;
+    static final int CHUNK_ROWS = Long.SIZE;
+    static final int CHUNK_SHIFT = 6;
+    static final int MAX_LANE_COUNT = 64;
 
-    /** Each append inspects this many locations, so the log spans less than twice its live bytes. */
-    private static final int INSPECTIONS_PER_APPEND = 16;
+    private static final int TAG_BITS = 16;
+    private static final int TAG_MASK = (1 << TAG_BITS) - 1;
+    private static final int ALIGNMENT_BITS = 3;
+    private static final long MIN_GARBAGE_BYTES = 1 << 20;
 
-    private static final long MIN_RELOCATION_DISTANCE = 1 << 20;
-    private static final int PREFETCH_BYTES = 1 << 20;
+    private final EntryLog log;
+    private final RowFormats formats;
+    private final int laneCount;
 
-    private final StateLog log;
-    private final ChunkCodec codec = new ChunkCodec();
-    private final ByteWriter encoded = new ByteWriter();
-    private final BitSet relocatedKeys = new BitSet();
-    private byte[] bytes = {};
-
-    /** By key ID. An unused location is 0. */
-    private long[] @Nullable [] directories = {};
-
-    private long directoryBytes;
-    private long writtenAddress;
-    private int inspectedKeyId;
-    private int inspectedIndex;
-    private long lowestInspectedAddress;
-
-    /** The lowest address that the last whole pass of inspections has found. No pass runs while that is recent enough. */
-    private long lowestAddress;
-
-    /** The highest address that has been discarded, after which the next chunks are probably read. */
-    private long frontAddress;
-
-    ChunkLog(StateLog log) {
+    ChunkLog(EntryLog log, RowFormats formats, int laneCount) {
         this.log = log;
+        this.formats = formats;
+        this.laneCount = laneCount;
     }
 
-    /** Stores the first {@link ChunkCodec#CHUNK_ROWS} of {@code values} after the {@code chunkCount} chunks of a key. */
-    void appendChunk(int keyId, int number, int chunkCount, ValueArray values) {
-        encoded.setLength(0);
-        codec.writeWords(encoded, values.getWords());
-        if (values.isWide()) {
-            codec.writeWords(encoded, values.getLeadingWords());
+    static long toReference(int tag, long address) {
+        return (long) tag << ADDRESS_BITS | address;
+    }
+
+    static int getTag(long entry) {
+        return (int) entry & TAG_MASK;
+    }
+
+    static long getPosition(long entry) {
+        return entry >>> TAG_BITS << ALIGNMENT_BITS;
+    }
+
+    static int countLanes(long chunk) {
+        return (int) (chunk >>> (ADDRESS_BITS + FORMAT_BITS));
+    }
+
+    /** Returns the rows of {@code lane}, which the chunk must have. */
+    static long readMask(long chunk, int lane) {
+        return Memory.getLong((chunk & ADDRESS_MASK) + (long) lane * Long.BYTES);
+    }
+
+    /** Returns the rows that are in any lane. */
+    static long readUsedRows(long chunk) {
+        long rows = 0;
+        for (int lane = 0; lane < countLanes(chunk); lane++) {
+            rows |= readMask(chunk, lane);
         }
-        addLocation(keyId, number, chunkCount, appendBytes(encoded.getArray(), encoded.getLength()));
-        relocateOldChunks();
+        return rows;
     }
 
-    /** Is {@link #appendChunk} for a chunk that is in {@code source}, which may be this object's log. */
-    void attachChunk(int keyId, int number, int chunkCount, StateLog source, long location) {
-        if (source.equals(log)) {
-            addLocation(keyId, number, chunkCount, location);
-        } else {
-            int length = readBytes(source, location);
-            addLocation(keyId, number, chunkCount, appendBytes(bytes, length));
+    /** Returns the {@linkplain RowFormats reference} of the chunk's first row. */
+    static long getFirstRow(long chunk) {
+        return (chunk & ((1L << (ADDRESS_BITS + FORMAT_BITS)) - 1)) + (long) countLanes(chunk) * Long.BYTES;
+    }
+
+    int getRowSize(long chunk) {
+        return formats.getRowSizes()[(int) (chunk >>> ADDRESS_BITS) & FORMAT_MASK];
+    }
+
+    /** Returns the tag of new chunks, which is never 0. */
+    int getCurrentTag() {
+        return laneCount << FORMAT_BITS | formats.getCurrentFormat();
+    }
+
+    int computeBytes(int tag, int rowCount) {
+        return (tag >>> FORMAT_BITS) * Long.BYTES + rowCount * formats.getRowSizes()[tag & FORMAT_MASK];
+    }
+
+    long getLiveBytes() {
+        return log.getLiveBytes();
+    }
+
+    long findChunk(long entry) {
+        return toReference(getTag(entry), log.getAddress(getPosition(entry)));
+    }
+
+    /** Replaces the first {@code count} of {@code positions} by their addresses, and loads evicted pages as one batch. */
+    void resolvePositions(long[] positions, int count) {
+        log.getAddresses(positions, count, positions);
+    }
+
+    /** Appends a copy of a chunk that has room for all rows, and returns its entry. */
+    long sealChunk(long chunk) {
+        int tag = (int) (chunk >>> ADDRESS_BITS);
+        long position = log.appendEntry(computeEntryBytes(tag));
+        Memory.copyBytes(chunk & ADDRESS_MASK, log.getAddress(position), computeEntryBytes(tag));
+        return toEntry(position, tag);
+    }
+
+    /** Appends a chunk with {@code count} packed rows from {@code firstRow}, a multiple of 64, and returns its entry. */
+    long sealRows(RowBuffer rows, int firstRow, int count) {
+        long position = log.appendEntry(computeEntryBytes(getCurrentTag()));
+        long address = log.getAddress(position);
+        Memory.clearBytes(address, computeEntryBytes(getCurrentTag()));
+        writeRows(rows, firstRow, count, address, 0);
+        return toEntry(position, getCurrentTag());
+    }
+
+    void discardChunk(long entry) {
+        log.discardEntry(getPosition(entry), computeEntryBytes(getTag(entry)));
+    }
+
+    /** Returns true if many pages are kept by a few chunks each. */
+    boolean isFragmented() {
+        return log.getAllocatedBytes() > MIN_GARBAGE_BYTES + log.getLiveBytes() * 3 / 2;
+    }
+
+    /** Moves a chunk to the end of the log if most of its page has been discarded, and returns its entry. */
+    long relocateChunk(long entry) {
+        if (!log.isSparse(getPosition(entry))) {
+            return entry;
         }
+        long movedEntry = sealChunk(findChunk(entry));
+        discardChunk(entry);
+        return movedEntry;
     }
 
-    /** Returns the keys of which a chunk has moved since {@link #markWritten}. */
-    BitSet getRelocatedKeys() {
-        return relocatedKeys;
-    }
-
-    /** Replaces {@code target} by the last locations of a key, which include all that are new since {@link #markWritten}. */
-    void listNewLocations(int keyId, int endNumber, int chunkCount, boolean listsAll, LongList target) {
-        long[] directory = getDirectory(keyId);
-        int count = listsAll ? chunkCount : 0;
-        while (count < chunkCount
-                && getAddress(directory[(endNumber - count - 1) & (directory.length - 1)]) >= writtenAddress) {
-            count++;
+    /**
+     * Stores {@code count} packed rows from {@code firstRow}, which are in one word of their lanes, in the chunk at {@code address}.
+     * That has the current tag and {@code rowIndex} rows, and 7 spare bytes.
+     */
+    void writeRows(RowBuffer rows, int firstRow, int count, long address, int rowIndex) {
+        long[] laneWords = rows.laneWords;
+        int firstWord = (firstRow >> CHUNK_SHIFT) * laneCount;
+        long rowBits = -1L >>> -count << rowIndex;
+        int rotation = (rowIndex - firstRow) & (CHUNK_ROWS - 1);
+        int lane = 0;
+        for (; lane < LONGS.loopBound(laneCount); lane += LONGS.length()) {
+            long laneAddress = address + (long) lane * Long.BYTES;
+            LongVector.fromArray(LONGS, laneWords, firstWord + lane)
+                    .lanewise(VectorOperators.ROL, rotation)
+                    .and(rowBits)
+                    .or(LongVector.fromMemorySegment(LONGS, Memory.SEGMENT, laneAddress, ByteOrder.LITTLE_ENDIAN))
+                    .intoMemorySegment(Memory.SEGMENT, laneAddress, ByteOrder.LITTLE_ENDIAN);
         }
-        target.clear();
-        for (; count > 0; count--) {
-            target.add(directory[(endNumber - count) & (directory.length - 1)]);
+        for (; lane < laneCount; lane++) {
+            Memory.addLong(
+                    address + (long) lane * Long.BYTES,
+                    Long.rotateLeft(laneWords[firstWord + lane], rotation) & rowBits);
         }
+        formats.writeRows(rows, firstRow, count, address + computeBytes(getCurrentTag(), rowIndex));
     }
 
-    void markWritten() {
-        writtenAddress = log.getEndAddress();
-        relocatedKeys.clear();
+    void clearMasks(long address) {
+        Memory.clearBytes(address, (long) laneCount * Long.BYTES);
     }
 
-    static void discardChunk(StateLog log, long location) {
-        log.discardBytes(getAddress(location), getLength(location));
+    /** Includes a spare word, because fields are read and written as whole words. */
+    private int computeEntryBytes(int tag) {
+        return computeBytes(tag, CHUNK_ROWS) + Long.BYTES;
     }
 
-    /** Overwrites the first {@link ChunkCodec#CHUNK_ROWS} of {@code target}, which is wide if any chunk is. */
-    void readChunk(int keyId, int number, ValueArray target) {
-        long[] directory = getDirectory(keyId);
-        int length = readBytes(log, directory[number & (directory.length - 1)]);
-        ByteReader source = new ByteReader(new ByteSlice(bytes, 0, length));
-        long[] words = target.getWords();
-        codec.readWords(source, words);
-        if (source.getRemaining() > 0) {
-            codec.readWords(source, target.getLeadingWords());
-        } else if (target.isWide()) {
-            for (int i = 0; i < ChunkCodec.CHUNK_ROWS; i++) {
-                target.getLeadingWords()[i] = ValueArray.extendWord(words[i]);
-            }
-        }
-    }
-
-    /** Keeps the last {@code keptCount} of the {@code chunkCount} chunks of a key, which precede {@code endNumber}. */
-    void discardChunks(int keyId, int endNumber, int chunkCount, int keptCount) {
-        long[] directory = getDirectory(keyId);
-        for (int distance = chunkCount; distance > keptCount; distance--) {
-            int index = (endNumber - distance) & (directory.length - 1);
-            frontAddress = Math.max(frontAddress, getAddress(directory[index]));
-            discardChunk(log, directory[index]);
-            directory[index] = 0;
-        }
-        if (keptCount <= directory.length / 4) {
-            resizeDirectory(keyId, 2 * Integer.highestOneBit(keptCount), endNumber, keptCount);
-        }
-    }
-
-    /** Starts to load the evicted pages that the next step probably reads. */
-    void prefetchFront() {
-        if (frontAddress > 0) {
-            log.prefetchBytes(frontAddress, frontAddress + PREFETCH_BYTES);
-        }
-    }
-
-    StateLog getLog() {
-        return log;
-    }
-
-    long getDirectoryBytes() {
-        return directoryBytes + (long) directories.length * Integer.BYTES;
-    }
-
-    private long[] getDirectory(int keyId) {
-        long[] directory = keyId < directories.length ? directories[keyId] : null;
-        return directory != null ? directory : LongArrays.EMPTY_ARRAY;
-    }
-
-    private void addLocation(int keyId, int number, int chunkCount, long location) {
-        long[] directory = getDirectory(keyId);
-        if (chunkCount == directory.length) {
-            directory = resizeDirectory(keyId, Math.max(2, 2 * chunkCount), number, chunkCount);
-        }
-        directory[number & (directory.length - 1)] = location;
-    }
-
-    private long[] resizeDirectory(int keyId, int length, int endNumber, int chunkCount) {
-        long[] previous = getDirectory(keyId);
-        long[] directory = length == 0 ? LongArrays.EMPTY_ARRAY : new long[length];
-        for (int number = endNumber - chunkCount; number != endNumber; number++) {
-            directory[number & (length - 1)] = previous[number & (previous.length - 1)];
-        }
-        directories = ObjectArrays.grow(directories, keyId + 1);
-        directories[keyId] = directory;
-        directoryBytes += measureDirectory(directory) - measureDirectory(previous);
-        return directory;
-    }
-
-    /** Moves chunks to the end that have outlived most of their neighbors, because each would keep a whole page. */
-    private void relocateOldChunks() {
-        long minAddress = log.getEndAddress() - log.getLiveBytes() * 3 / 2 - MIN_RELOCATION_DISTANCE;
-        for (int i = 0; i < INSPECTIONS_PER_APPEND && minAddress > lowestAddress; i++) {
-            long[] directory = getDirectory(inspectedKeyId);
-            if (++inspectedIndex >= directory.length) {
-                inspectedKeyId = inspectedKeyId + 1 < directories.length ? inspectedKeyId + 1 : 0;
-                inspectedIndex = -1;
-                if (inspectedKeyId == 0) {
-                    lowestAddress = lowestInspectedAddress;
-                    lowestInspectedAddress = log.getEndAddress();
-                }
-                continue;
-            }
-            long location = directory[inspectedIndex];
-            if (location != 0 && getAddress(location) < minAddress) {
-                int length = readBytes(log, location);
-                directory[inspectedIndex] = appendBytes(bytes, length);
-                discardChunk(log, location);
-                relocatedKeys.set(inspectedKeyId);
-            } else if (location != 0) {
-                lowestInspectedAddress = Math.min(lowestInspectedAddress, getAddress(location));
-            }
-        }
-    }
-
-    private long appendBytes(byte[] source, int length) {
-        return (log.appendBytes(source, 0, length) << LENGTH_BITS) | length;
-    }
-
-    /** Copies a chunk to {@code bytes}, and returns its length. */
-    private int readBytes(StateLog source, long location) {
-        int length = getLength(location);
-        bytes = ByteArrays.grow(bytes, length + ChunkCodec.PADDING_BYTES, 0);
-        source.readBytes(getAddress(location), bytes, 0, length);
-        return length;
-    }
-
-    private static long getAddress(long location) {
-        return location >>> LENGTH_BITS;
-    }
-
-    private static int getLength(long location) {
-        return (int) location & ((1 << LENGTH_BITS) - 1);
-    }
-
-    private static long measureDirectory(long[] directory) {
-        return directory.length == 0 ? 0 : ARRAY_HEADER_BYTES + (long) directory.length * Long.BYTES;
+    private static long toEntry(long position, int tag) {
+        return position >>> ALIGNMENT_BITS << TAG_BITS | tag;
     }
 }

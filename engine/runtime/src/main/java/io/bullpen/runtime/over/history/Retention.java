@@ -1,16 +1,28 @@
 package io.bullpen.runtime.over.history;
 
-/**
- * The rows that a history keeps for each key.
- *
- * @param rowLimit the size of the longest ROWS frame
- * @param ringRows the size of the longest ROWS frame of at most {@link #MAX_RING_ROWS}. None of its rows is sealed.
- * @param hasRange true if a RANGE frame may need more than {@code rowLimit}
- */
-public record Retention(int rowLimit, int ringRows, boolean hasRange) {
-    public static final int MAX_RING_ROWS = 1 << 10;
+import java.util.List;
 
-    boolean exceedsRing() {
-        return hasRange || rowLimit > ringRows;
+/**
+ * The rows that a history must keep.
+ *
+ * @param lanes has an element per lane
+ * @param rangeNanos the longest RANGE frame, or -1 for a history of ROWS frames. The first column of the former is the time.
+ */
+public record Retention(List<Lane> lanes, long rangeNanos) {
+    /**
+     * What the calls of one lane need.
+     *
+     * @param rowCount how many of the lane's last rows its ROWS frames need; 0 if the lane is unused
+     * @param startNanos the earliest start of its calls
+     */
+    public record Lane(int rowCount, long startNanos) {}
+
+    public boolean isRange() {
+        return rangeNanos >= 0;
+    }
+
+    /** Returns {@code timeNanos - rangeNanos}, or the least time if that underflows. */
+    public static long subtractRange(long timeNanos, long rangeNanos) {
+        return Math.max(timeNanos, Long.MIN_VALUE + rangeNanos) - rangeNanos;
     }
 }

@@ -1,530 +1,370 @@
 package io.bullpen.runtime.over.history;
 
-import static io.bullpen.runtime.over.history.ChunkCodec.CHUNK_ROWS;
+import static io.bullpen.runtime.over.history.ChunkLog.CHUNK_ROWS;
+import static io.bullpen.runtime.over.history.ChunkLog.CHUNK_SHIFT;
 
-import io.bullpen.runtime.Runs;
-import io.bullpen.runtime.over.block.KeyRuns;
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
+import io.bullpen.runtime.RowMask;
+import io.bullpen.runtime.over.block.RowSelection;
 import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.runtime.over.block.ValueBounds;
-import io.bullpen.runtime.over.key.KeyRecords;
-import io.bullpen.runtime.over.key.OperatorKeys;
-import io.bullpen.state.StateLog;
+import io.bullpen.runtime.over.block.ValueEncoder;
+import io.bullpen.runtime.state.OperatorState;
+import io.bullpen.runtime.state.VectorCodec;
+import io.bullpen.state.Memory;
+import io.bullpen.state.RecordTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Arrays;
-import java.util.Objects;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
- * The latest values of one column for each key: the newest in a {@link Ring}, and any others in {@link SealedRows}. A block
- * is admitted, then its frames are computed, and then it is appended. So a ring needs no room for the block, and results
- * can be lazy.
+ * The recent rows of each key, stored once for up to 64 filters. Each filter has a <em>lane</em>, which is a bit per row. Only the
+ * {@link KeyRecord} of a key changes, and its full chunks are appended to a {@link ChunkLog}.
  *
- * <p>Rings are rarely in the cache, and short runs have unpredictable lengths. So their values are accessed by one loop over
- * an address per row, in which no branch is mispredicted and the cache misses overlap. Long runs are copied as ranges.
+ * <pre>
+ * exported part: | epoch: varint | row count: varint | lane count: varint | for each 64 rows: a word per lane | a vector per column |
+ * </pre>
  */
-public final class RowHistory {
-    private static final int MIN_CAPACITY = 8;
+public final class RowHistory implements KeyedStructure {
+    public static final int MAX_LANE_COUNT = ChunkLog.MAX_LANE_COUNT;
+    public static final int MAX_COLUMN_COUNT = RowFormats.MAX_COLUMN_COUNT;
 
-    /** Unlike a ROWS frame, the RANGE frame of a rare key stays short. */
-    private static final int MIN_RANGE_CAPACITY = 4;
+    private static final int MAX_PART_ROWS = 256 * CHUNK_ROWS;
+    private static final int CACHE_LINE_BYTES = 64;
 
-    /** The hardware prefetches the rest of a longer range. */
-    private static final int MAX_PREFETCHED_LINES = 8;
-
-    private final KeyRecords records;
+    private final OperatorState state;
+    private final List<SqlType> types;
     private final Retention retention;
-    private final boolean hasValues;
+    private final long epoch;
+    private final ValueEncoder encoder;
+    private final RecordTable records;
+    private final RowFormats formats;
+    private final ChunkLog chunks;
+    private final ChunkDecoder decoder;
+    private final HistoryTrimmer trimmer;
+    private final KeyRecord copy;
+    private final TileRecords tileRecords;
 
-    /** Holds a {@link Ring}, or the row count if there are no values. */
-    private final int field;
+    /** The keys whose directories have been full since the last {@link #trimKeys}. */
+    private final IntArrayList fullKeyIds = new IntArrayList();
 
-    private final int maxCapacity;
-    private final RingStore store;
-    private final @Nullable SealedRows sealedRows;
-    private final Supplier<Buffers> buffers;
-    private ValueBounds bounds = ValueBounds.EMPTY;
+    private long[] addresses = {};
+    private long latestNanos = Long.MIN_VALUE;
+    private int maxRowCount;
 
-    private static final class Buffers {
-        int[] addresses = {};
-        int[] storedCounts = {};
-        int[] keptCounts = {};
-        int[] runIndexes = {};
-        long[] codes = {};
-
-        long[] reserveCodes(int count) {
-            codes = LongArrays.grow(codes, count, 0);
-            return codes;
-        }
-
-        int[] reserveAddresses(int count) {
-            addresses = IntArrays.grow(addresses, count + KeyRuns.PADDING, 0);
-            return addresses;
-        }
-    }
-
-    RowHistory(OperatorKeys keys, Retention retention, boolean hasValues) {
+    /** {@code epoch} is the latest start of the calls that read the history. */
+    public RowHistory(
+            OperatorState state,
+            String name,
+            List<SqlType> types,
+            Retention retention,
+            long epoch,
+            ValueEncoder encoder) {
+        this.state = state;
+        this.types = types;
         this.retention = retention;
-        this.hasValues = hasValues;
-        records = keys.getRecords();
-        field = records.allocateField();
-        int chunkRows = hasValues && retention.exceedsRing() ? CHUNK_ROWS : 0;
-        maxCapacity = retention.ringRows() + chunkRows;
-        store = new RingStore(chunkRows);
-        sealedRows = chunkRows > 0 ? new SealedRows(keys, store) : null;
-        buffers = keys.getBorrower().bindBuffer(Buffers.class, Buffers::new);
+        this.epoch = epoch;
+        this.encoder = encoder;
+        records = state.openTable(name);
+        formats = new RowFormats(types);
+        chunks = new ChunkLog(state.openLog(name + " chunks"), formats, getLaneCount());
+        decoder = new ChunkDecoder(chunks, formats, types.size(), getLaneCount());
+        trimmer = new HistoryTrimmer(records, chunks, formats, decoder, retention);
+        copy = new KeyRecord(records, chunks);
+        tileRecords = new TileRecords(chunks);
     }
 
-    public int getSize(int keyId) {
-        return countUnsealedRows(keyId) + (sealedRows == null ? 0 : sealedRows.getRowCount(keyId));
+    public int getLaneCount() {
+        return retention.lanes().size();
     }
 
-    /** Is {@link #getSize} without the sealed rows. */
-    int countUnsealedRows(int keyId) {
-        long word = records.getField(keyId, field);
-        return hasValues ? Ring.getSize(word) : (int) word;
+    /** Returns the bounds of all values that a column has had. */
+    public ValueBounds getBounds(int column) {
+        return formats.getBounds(column);
     }
 
-    public boolean isWide() {
-        return store.getLanes().length > 1;
+    /** Returns the most rows that a key has had at one time. */
+    public int getMaxRowCount() {
+        return maxRowCount;
     }
 
-    /** Returns the bounds of all values so far. */
-    public ValueBounds getBounds() {
-        return bounds;
+    /** Returns a number above all key IDs. */
+    public int getKeyLimit() {
+        return state.getKeys().size();
     }
 
-    /** Returns a b such that each integer so far is in {@code [-2^b, 2^b)}. */
-    public int getMagnitudeBits() {
-        return isWide() ? Long.SIZE + bounds.highWordBits() : bounds.getWordBits();
+    /** {@code listener} gets the ID of each key whose rows are all removed. */
+    public void addRemovalListener(IntConsumer listener) {
+        trimmer.addRemovalListener(listener);
     }
 
-    /** Returns true if values within {@code valueBounds} would change neither the lanes nor the format of a sum. */
-    boolean covers(ValueBounds valueBounds) {
-        return bounds.coversMagnitudes(valueBounds)
-                && store.getLanes()[0].canStore(valueBounds.minWord(), valueBounds.maxWord());
+    public void writeHeader(ByteWriter target) {
+        target.writeVarint(maxRowCount);
+        formats.writeTo(target);
     }
 
-    /** Prepares to append {@code count} values. Afterwards they are wide exactly if this history is. */
-    void admitValues(ValueArray values, int count, ValueBounds valueBounds) {
-        admitBounds(valueBounds);
-        if (isWide()) {
-            values.widenValues(count);
+    public void readHeader(ByteReader source) {
+        maxRowCount = source.readVarintAsInt();
+        formats.readFrom(source);
+    }
+
+    /** Appends the rows of {@code selection}, which {@code rows} holds. Cursors can read them until {@link #trimKeys}. */
+    public void appendTile(RowSelection selection, RowBuffer rows) {
+        appendRuns(selection.getKeyIds(), selection.getStarts(), selection.getRunCount(), rows, epoch);
+        tileRecords.loadRecords(selection, addresses);
+    }
+
+    /** Appends the rows of one key between two tiles. All calls see them. */
+    public void appendRows(int keyId, RowBuffer rows) {
+        appendRows(keyId, rows, epoch);
+    }
+
+    /** Discards old rows of the keys that have gained many. It must follow each tile. */
+    public void trimKeys() {
+        for (int index = 0; index < fullKeyIds.size(); index++) {
+            trimmer.trimKey(fullKeyIds.getInt(index));
         }
+        fullKeyIds.clear();
     }
 
-    void admitBounds(ValueBounds valueBounds) {
-        bounds = bounds.uniteWith(valueBounds);
-        if (bounds.highWordBits() >= 0 && !isWide()) {
-            store.addHighWords();
-        }
-        store.getLanes()[0].reserveRange(valueBounds.minWord(), valueBounds.maxWord());
-        if (isWide()) {
-            long maxHighWord = Long.MAX_VALUE >>> (Long.SIZE - 1 - Math.max(bounds.highWordBits(), 1));
-            store.getLanes()[1].reserveRange(-maxHighWord, maxHighWord);
-        }
+    @Override
+    public RecordTable getRecords() {
+        return records;
     }
 
-    /** Replaces the rings of {@code target} by those of the keys of {@code runs}. */
-    public void loadRings(KeyRuns runs, RingList target) {
-        target.loadRings(records, field, runs);
-        if (!hasValues) {
-            System.arraycopy(target.firstAddresses, 0, target.sizes, 0, runs.getCount());
-        }
-        for (int run = 0; sealedRows != null && run < runs.getCount(); run++) {
-            target.sizes[run] += sealedRows.getRowCount(runs.getKeyId(run));
-        }
+    @Override
+    public long getLiveBytes() {
+        return records.getLiveBytes() + chunks.getLiveBytes();
     }
 
-    /**
-     * Appends the rows of {@code runs}, and discards those that no frame needs any longer.
-     *
-     * @param list the rings of {@code runs}, which are outdated afterwards
-     * @param values the admitted values
-     * @param rangeSizes the number of rows that RANGE frames need after each run, or null if that is not known
-     */
-    void appendRuns(KeyRuns runs, RingList list, ValueArray values, int @Nullable [] rangeSizes) {
-        Buffers borrowed = buffers.get();
-        countRetainedRows(runs, list, rangeSizes, borrowed);
-        int[] storedCounts = borrowed.storedCounts;
-        int[] keptCounts = borrowed.keptCounts;
-        if (!hasValues) {
-            for (int run = 0; run < runs.getCount(); run++) {
-                records.setField(runs.getKeyId(run), field, (long) keptCounts[run] + storedCounts[run]);
+    @Override
+    public void removeKey(int keyId) {
+        trimmer.removeKey(keyId);
+    }
+
+    @Override
+    public boolean needsSweep() {
+        return retention.isRange() || chunks.isFragmented();
+    }
+
+    @Override
+    public void sweepKey(int keyId) {
+        trimmer.sweepKey(keyId, latestNanos);
+    }
+
+    @Override
+    public void exportKey(int keyId, Consumer<ByteSlice> consumer) {
+        decodeKey(keyId, (rows, rowEpoch) -> {
+            ByteWriter part = new ByteWriter();
+            part.writeVarint(rowEpoch);
+            part.writeVarint(rows.rowCount);
+            part.writeVarint(rows.laneCount);
+            for (int index = 0; index < RowMask.countWords(rows.rowCount) * rows.laneCount; index++) {
+                part.writeLong(rows.laneWords[index]);
             }
-        } else if (maxCapacity > 0) {
-            if (sealedRows != null) {
-                sealRows(sealedRows, runs, list, values, borrowed);
+            for (int column = 0; column < types.size(); column++) {
+                Vector values = new Vector(types.get(column));
+                encoder.decodeValues(rows.columns[column], rows.rowCount, values);
+                VectorCodec.writeRows(part, values, rows.rowCount);
             }
-            growRings(runs.getCount(), list, borrowed);
-            list.advanceHeads(runs.getCount(), keptCounts, storedCounts);
-            records.scatterField(list.words, runs.getKeyIds(), runs.getCount(), field);
-            storeValues(runs, list, values, storedCounts);
-        }
+            consumer.accept(part.toSlice());
+        });
     }
 
-    /** Discards all but the last {@code retainedCount} rows of a key. */
-    public void trimKey(int keyId, int retainedCount) {
-        long ring = records.getField(keyId, field);
-        if (!hasValues) {
-            records.setField(keyId, field, Math.min(ring, retainedCount));
+    @Override
+    public void importPart(int keyId, ByteReader part) {
+        long rowEpoch = part.readVarint();
+        int rowCount = part.readVarintAsInt();
+        int laneCount = part.readVarintAsInt();
+        RowBuffer rows = new RowBuffer();
+        rows.reset(new ValueArray[types.size()], getLaneCount(), rowCount);
+        for (int firstRow = 0; firstRow < rowCount; firstRow += Long.SIZE) {
+            for (int lane = 0; lane < laneCount; lane++) {
+                rows.addToLane(lane, firstRow, part.readLong());
+            }
+        }
+        for (int column = 0; column < types.size(); column++) {
+            Vector values = new Vector(types.get(column));
+            VectorCodec.readRows(part, values, rowCount);
+            rows.columns[column] = new ValueArray();
+            encoder.encodeVector(values, rowCount, rows.columns[column]);
+        }
+        appendRows(keyId, rows, rowEpoch);
+    }
+
+    @Override
+    public void markStrings(BitSet stringIds) {
+        if (types.stream().noneMatch(ValueEncoder::isString)) {
             return;
         }
-        int size = Math.min(Ring.getSize(ring), retainedCount);
-        records.setField(
-                keyId, field, Ring.packRing(Ring.getAddress(ring), Ring.getCapacity(ring), Ring.getHead(ring), size));
-        if (sealedRows != null) {
-            sealedRows.trimKey(keyId, retainedCount - size);
-        }
-    }
-
-    /** Returns the low word of a retained value. The key's newest has the {@code distance} 1. */
-    public long getWord(int keyId, int distance) {
-        long ring = records.getField(keyId, field);
-        int address = distance <= Ring.getSize(ring)
-                ? Ring.getAddress(ring) + Ring.wrapIndex(Ring.getHead(ring) - distance, Ring.getCapacity(ring))
-                : Objects.requireNonNull(sealedRows)
-                        .loadAddress(keyId, SealedRows.SHARED_READER, distance - Ring.getSize(ring));
-        return store.getLanes()[0].getWord(address);
-    }
-
-    /**
-     * Returns a cursor over {@code runs}, whose rings are {@code list} and whose admitted values are {@code values}.
-     *
-     * @param frame identifies the frame whose start the cursor follows, or is null if it reads each key's rows once
-     */
-    public RunCursor createCursor(KeyRuns runs, RingList list, ValueArray values, @Nullable Object frame) {
-        return new RunCursor(runs, values, list, store.getLanes(), sealedRows, findReader(frame));
-    }
-
-    /**
-     * Replaces {@code target} by the value that is {@code distance} before each row of {@code runs}. It is NULL if it
-     * precedes the last {@code visibleCounts[run]} rows of the history.
-     */
-    public void loadPrecedingValues(
-            KeyRuns runs,
-            RingList list,
-            ValueArray values,
-            int distance,
-            int[] visibleCounts,
-            Object frame,
-            ValueArray target) {
-        target.reset(runs.getRowCount(), isWide());
-        if (runs.areLong() || distance > retention.ringRows()) {
-            prefetchValues(runs, list, visibleCounts, distance, frame);
-            RunCursor cursor = createCursor(runs, list, values, frame);
-            for (int run = 0; run < runs.getCount(); run++) {
-                int start = runs.getStart(run);
-                int missingCount = Math.clamp((long) distance - visibleCounts[run], 0, runs.getLength(run));
-                cursor.seekRun(run);
-                target.fillNulls(start, missingCount);
-                cursor.copyValues(
-                        start + missingCount - distance,
-                        runs.getLength(run) - missingCount,
-                        target,
-                        start + missingCount);
-            }
-            return;
-        }
-        int[] addresses = buffers.get().reserveAddresses(runs.getRowCount());
-        list.computeAddresses(runs, 0, distance, visibleCounts, RingStore.NULL_ADDRESS, addresses);
-        gatherValues(addresses, runs.getRowCount(), target);
-        for (int lane = 0; distance < runs.getMaxLength() && lane < store.getLanes().length; lane++) {
-            runs.copyWithinRuns(values.getLane(lane), distance, target.getLane(lane));
-        }
-    }
-
-    /**
-     * Replaces {@code target} by consecutive values of each run's key, from the one {@code distances[run]} before the run.
-     *
-     * @param rowEnds has, at the last row of each run, the index in {@code target} at which the values of that run end
-     */
-    public void loadRanges(
-            KeyRuns runs,
-            RingList list,
-            ValueArray values,
-            int[] distances,
-            int[] rowEnds,
-            Object frame,
-            ValueArray target) {
-        int totalCount = rowEnds[runs.getRowCount() - 1];
-        target.reset(totalCount, isWide());
-        RunCursor cursor = createCursor(runs, list, values, frame);
-        Buffers borrowed = buffers.get();
-        borrowed.runIndexes = IntArrays.grow(borrowed.runIndexes, runs.getCount(), 0);
-        int[] copiedRuns = borrowed.runIndexes;
-        int copiedCount = 0;
-        if (Runs.areLong(runs.getCount(), totalCount)) {
-            prefetchValues(runs, list, distances, Integer.MAX_VALUE, frame);
-            for (; copiedCount < runs.getCount(); copiedCount++) {
-                copiedRuns[copiedCount] = copiedCount;
-            }
-        } else {
-            int[] addresses = borrowed.reserveAddresses(totalCount);
-            for (int run = 0, index = 0; run < runs.getCount(); run++) {
-                int end = rowEnds[runs.getEnd(run) - 1];
-                cursor.seekRun(run);
-                int address = cursor.findAdjacentValues(runs.getStart(run) - distances[run], end - index);
-                if (address >= 0) {
-                    RingList.listAddresses(address, addresses, index, end);
-                } else if (end > index) {
-                    Arrays.fill(addresses, index, end, RingStore.NULL_ADDRESS);
-                    copiedRuns[copiedCount++] = run;
+        for (int keyId = records.findNextId(0); keyId >= 0; keyId = records.findNextId(keyId + 1)) {
+            decodeKey(keyId, (rows, _) -> {
+                for (int column = 0; column < types.size(); column++) {
+                    ValueArray values = rows.columns[column];
+                    for (int row = 0; ValueEncoder.isString(types.get(column)) && row < rows.rowCount; row++) {
+                        if (!values.isNull(row)) {
+                            stringIds.set((int) values.getWords()[row]);
+                        }
+                    }
                 }
-                index = end;
-            }
-            gatherValues(addresses, totalCount, target);
-        }
-        for (int i = 0; i < copiedCount; i++) {
-            int run = copiedRuns[i];
-            int index = run == 0 ? 0 : rowEnds[runs.getStart(run) - 1];
-            cursor.seekRun(run);
-            cursor.copyValues(
-                    runs.getStart(run) - distances[run], rowEnds[runs.getEnd(run) - 1] - index, target, index);
+                state.releaseAddresses();
+            });
         }
     }
 
-    /** Replaces {@code target} by as many of the last values of each key of {@code runs} as its run has rows. */
-    void loadLastValues(KeyRuns runs, RingList list, ValueArray target) {
-        target.reset(runs.getRowCount(), isWide());
-        if (runs.areLong() || exceedsRings(runs, list)) {
-            RunCursor cursor = createCursor(runs, list, target, null);
-            for (int run = 0; run < runs.getCount(); run++) {
-                cursor.seekRun(run);
-                int length = runs.getLength(run);
-                cursor.copyValues(runs.getStart(run) - length, length, target, runs.getStart(run));
-            }
+    void addCursor(KeySlots slots) {
+        trimmer.addCursor(slots);
+    }
+
+    RowFormats getFormats() {
+        return formats;
+    }
+
+    ChunkLog getChunks() {
+        return chunks;
+    }
+
+    TileRecords getTileRecords() {
+        return tileRecords;
+    }
+
+    private interface PartConsumer {
+        void acceptPart(RowBuffer rows, long rowEpoch);
+    }
+
+    /** Passes on the rows of a key that are in any lane, in parts that have one epoch. */
+    private void decodeKey(int keyId, PartConsumer consumer) {
+        if (!copy.tryLoad(keyId)) {
             return;
         }
-        int[] addresses = buffers.get().reserveAddresses(runs.getRowCount());
-        list.computeAddresses(runs, 1, 0, list.ringSizes, RingStore.NULL_ADDRESS, addresses);
-        gatherValues(addresses, runs.getRowCount(), target);
-    }
-
-    /** Loads about as many values as each run has rows into the cache, from the last {@code counts[run]} or {@code maxCount}. */
-    public void prefetchValues(KeyRuns runs, RingList list, int[] counts, int maxCount, Object frame) {
-        RingLane lane = store.getLanes()[0];
-        int lineWords = lane.getWordsPerCacheLine();
-        int maxLineCount = runs.areLong() ? MAX_PREFETCHED_LINES : 1;
-        int reader = findReader(frame);
-        Buffers borrowed = buffers.get();
-        int[] addresses = borrowed.reserveAddresses(runs.getCount() * maxLineCount);
-        int addressCount = 0;
-        for (int run = 0; run < runs.getCount(); run++) {
-            int distance = Math.min(counts[run], maxCount);
-            int sealedDistance = distance - list.ringSizes[run];
-            addresses[addressCount++] = sealedDistance > 0
-                    ? Objects.requireNonNull(sealedRows).guessAddress(runs.getKeyId(run), reader, sealedDistance)
-                    : list.getAddress(run, distance);
-            if (maxLineCount > 1 && sealedDistance <= 0) {
-                int count = Math.min(Math.min(runs.getLength(run), distance), (maxLineCount - 1) * lineWords);
-                for (int offset = count - 1; offset > 0; offset -= lineWords) {
-                    addresses[addressCount++] = list.getAddress(run, distance - offset);
+        int start = 0;
+        for (int index = 0; index <= copy.boundaries.size(); index += 2) {
+            boolean last = index == copy.boundaries.size();
+            int epochEnd = (last ? copy.end : (int) copy.boundaries.getLong(index + 1)) - copy.first;
+            while (start < epochEnd) {
+                for (int partEnd = Math.min(epochEnd, start + MAX_PART_ROWS); start < partEnd; ) {
+                    int count = Math.min(partEnd - start, CHUNK_ROWS - start % CHUNK_ROWS);
+                    long chunk = copy.findChunk(start >>> CHUNK_SHIFT);
+                    decoder.selectRows(chunk, ChunkLog.readUsedRows(chunk) & (-1L >>> -count << start));
+                    start += count;
+                }
+                RowBuffer rows = decoder.decodeRows();
+                if (rows.rowCount > 0) {
+                    consumer.acceptPart(rows, last ? copy.epoch : copy.boundaries.getLong(index));
                 }
             }
         }
-        prefetchAddresses(addresses, addressCount);
     }
 
-    /** Frees the pages that growth has emptied. It must not be called during a block. */
-    public void finishStep() {
-        IntList slotFields = IntArrayList.of(field);
-        if (sealedRows != null) {
-            slotFields.addAll(sealedRows.listReaders());
-            sealedRows.finishStep();
+    private void appendRows(int keyId, RowBuffer rows, long rowEpoch) {
+        trimmer.resetKey(keyId);
+        appendRuns(new int[] {keyId}, new int[] {0, rows.rowCount}, 1, rows, rowEpoch);
+        trimKeys();
+    }
+
+    /** Leaves the record of each run in {@link #addresses}. */
+    private void appendRuns(int[] keyIds, int[] starts, int runCount, RowBuffer rows, long rowEpoch) {
+        formats.admitValues(rows);
+        formats.packRows(rows);
+        if (retention.isRange()) {
+            latestNanos = Math.max(latestNanos, rows.columns[0].getWords()[rows.rowCount - 1]);
         }
-        store.releasePages(records, slotFields);
-    }
-
-    /** Frees this history's part of the key records, after which it must not be used. */
-    public void releaseFields() {
-        records.releaseField(field);
-        if (sealedRows != null) {
-            sealedRows.releaseFields();
-        }
-    }
-
-    public void closeLog() {
-        if (sealedRows != null) {
-            sealedRows.closeLog();
-        }
-    }
-
-    /** Returns the memory outside the state store. */
-    public long getOwnedBytes() {
-        return store.getRetainedBytes() + (sealedRows == null ? 0 : sealedRows.getDirectoryBytes());
-    }
-
-    /** Returns null until a row has been sealed. */
-    public @Nullable StateLog getLog() {
-        return sealedRows == null ? null : sealedRows.getLog();
-    }
-
-    public long getLogBytes() {
-        StateLog log = getLog();
-        return log == null ? 0 : log.getLiveBytes();
-    }
-
-    boolean sealsRows() {
-        return sealedRows != null;
-    }
-
-    SealedRows getSealedRows() {
-        return Objects.requireNonNull(sealedRows);
-    }
-
-    /** Is {@link SealedRows#attachChunks}, and keeps the key's present rows after those. */
-    void prependChunks(int keyId, int rowCount, StateLog source, LongList locations) {
-        if (getSealedRows().getRowCount(keyId) == 0) {
-            getSealedRows().attachChunks(keyId, rowCount, source, locations);
-            return;
-        }
-        // The writer's ring was longer than this one, so its restored rows have been sealed in part.
-        KeyRuns run = new KeyRuns();
-        run.reset(1);
-        run.addRun(keyId, getSize(keyId));
-        RingList list = new RingList();
-        ValueArray values = new ValueArray();
-        loadRings(run, list);
-        loadLastValues(run, list, values);
-        trimKey(keyId, 0);
-        getSealedRows().attachChunks(keyId, rowCount, source, locations);
-        loadRings(run, list);
-        appendRuns(run, list, values, null);
-    }
-
-    private boolean exceedsRings(KeyRuns runs, RingList list) {
-        return sealedRows != null
-                && IntStream.range(0, runs.getCount()).anyMatch(run -> runs.getLength(run) > list.ringSizes[run]);
-    }
-
-    private int findReader(@Nullable Object frame) {
-        return frame == null || sealedRows == null ? SealedRows.SHARED_READER : sealedRows.getReader(frame);
-    }
-
-    /** Computes how many rows of each run are stored, and how many earlier ones are kept. */
-    private void countRetainedRows(KeyRuns runs, RingList list, int @Nullable [] rangeSizes, Buffers target) {
-        int runCount = runs.getCount();
-        int[] storedCounts = IntArrays.grow(target.storedCounts, runCount + KeyRuns.PADDING, 0);
-        int[] keptCounts = IntArrays.grow(target.keptCounts, runCount + KeyRuns.PADDING, 0);
-        int[] lengths = runs.getLengths();
-        int[] sizes = list.sizes;
-        int rowLimit = retention.hasRange() && rangeSizes == null ? Integer.MAX_VALUE : retention.rowLimit();
-        // No history exceeds its own limit.
-        int[] limits = rangeSizes == null ? sizes : rangeSizes;
+        addresses = LongArrays.grow(addresses, runCount, 0);
+        records.writeRecords(keyIds, runCount, copy.getInitialBytes(), addresses);
+        prefetchOpenChunks(runCount);
+        int tag = chunks.getCurrentTag();
         for (int run = 0; run < runCount; run++) {
-            int limit = Math.max(rowLimit, limits[run]);
-            int storedCount = Math.min(lengths[run], limit);
-            storedCounts[run] = storedCount;
-            keptCounts[run] = Math.min(sizes[run], limit - storedCount);
-        }
-        target.storedCounts = storedCounts;
-        target.keptCounts = keptCounts;
-    }
-
-    /** Trims and extends the sealed rows, and reduces the counts to the rows of the rings. */
-    private void sealRows(SealedRows sealed, KeyRuns runs, RingList list, ValueArray values, Buffers counts) {
-        RunCursor cursor = createCursor(runs, list, values, null);
-        for (int run = 0; run < runs.getCount(); run++) {
-            int keptCount = Math.min(counts.keptCounts[run], list.ringSizes[run]);
-            if (list.sizes[run] > list.ringSizes[run]) {
-                sealed.trimKey(runs.getKeyId(run), counts.keptCounts[run] - keptCount);
+            long record = addresses[run];
+            int rowCount = starts[run + 1] - starts[run];
+            if (Memory.getInt(record + KeyRecord.LIMIT) - Memory.getInt(record + KeyRecord.END) < rowCount
+                    || KeyRecord.getTag(record) != tag
+                    || Memory.getLong(record + KeyRecord.EPOCH) < rowEpoch) {
+                record = prepareRecord(keyIds[run], rowCount, rowEpoch);
+                addresses[run] = record;
             }
-            int size = keptCount + counts.storedCounts[run];
-            for (; size > maxCapacity; size -= CHUNK_ROWS) {
-                cursor.seekRun(run);
-                sealed.sealChunk(runs.getKeyId(run), cursor, runs.getEnd(run) - size);
-            }
-            counts.storedCounts[run] = Math.min(counts.storedCounts[run], size);
-            counts.keptCounts[run] = size - counts.storedCounts[run];
+            appendRun(record, rows, starts[run], starts[run + 1]);
         }
     }
 
-    private void growRings(int runCount, RingList list, Buffers counts) {
-        int[] growingRuns = IntArrays.grow(counts.runIndexes, runCount, 0);
-        counts.runIndexes = growingRuns;
-        int growingCount = list.listGrowingRuns(runCount, counts.keptCounts, counts.storedCounts, growingRuns);
-        int[] addresses = counts.reserveAddresses(2 * growingCount);
-        for (int i = 0; i < growingCount; i++) {
-            int run = growingRuns[i];
-            addresses[2 * i] = list.firstAddresses[run];
-            addresses[2 * i + 1] =
-                    store.allocateSlot(chooseCapacity(counts.keptCounts[run] + counts.storedCounts[run]));
-        }
-        prefetchAddresses(addresses, 2 * growingCount);
-        for (int i = 0; i < growingCount; i++) {
-            int run = growingRuns[i];
-            int keptCount = counts.keptCounts[run];
-            int address = addresses[2 * i + 1];
-            int wrappedCount = Math.max(keptCount - list.heads[run], 0);
-            if (wrappedCount > 0) {
-                store.copyWords(list.getAddress(run, keptCount), address, wrappedCount);
+    private void prefetchOpenChunks(int runCount) {
+        int rowOffset = KeyRecord.OPEN_CHUNK + getLaneCount() * Long.BYTES;
+        int rowSize = formats.getRowSizes()[formats.getCurrentFormat()];
+        Memory.prefetch(addresses, runCount, 0);
+        long bits = 0;
+        for (int run = 0; run < runCount; run++) {
+            long record = addresses[run];
+            for (int offset = CACHE_LINE_BYTES; offset < rowOffset; offset += CACHE_LINE_BYTES) {
+                bits += Memory.getByte(record + offset);
             }
-            if (keptCount > wrappedCount) {
-                store.copyWords(
-                        list.getAddress(run, keptCount - wrappedCount),
-                        address + wrappedCount,
-                        keptCount - wrappedCount);
-            }
-            store.freeSlot(list.firstAddresses[run], list.capacities[run]);
-            list.setRing(
-                    run,
-                    Ring.packRing(address, chooseCapacity(keptCount + counts.storedCounts[run]), keptCount, keptCount));
+            bits += Memory.getByte(record + rowOffset + (long) (Memory.getInt(record) & (CHUNK_ROWS - 1)) * rowSize);
         }
+        Memory.consumeBits(bits);
     }
 
-    /** Returns a power of two, or the largest capacity. */
-    private int chooseCapacity(int size) {
-        return Math.min(
-                maxCapacity,
-                Math.max(
-                        retention.hasRange() ? MIN_RANGE_CAPACITY : MIN_CAPACITY, 2 * Integer.highestOneBit(size - 1)));
-    }
-
-    /** Writes the last {@code storedCounts[run]} values of each run before the head of its ring. */
-    private void storeValues(KeyRuns runs, RingList list, ValueArray values, int[] storedCounts) {
-        RingLane[] lanes = store.getLanes();
-        if (!runs.areLong()) {
-            int[] addresses = buffers.get().reserveAddresses(runs.getRowCount());
-            list.computeAddresses(runs, 1, 0, storedCounts, RingStore.DISCARD_ADDRESS, addresses);
-            for (int lane = 0; lane < lanes.length; lane++) {
-                lanes[lane].scatterWords(
-                        values.getLane(lane),
-                        addresses,
-                        runs.getRowCount(),
-                        buffers.get().reserveCodes(runs.getRowCount()));
-            }
-            return;
-        }
-        for (int run = 0; run < runs.getCount(); run++) {
-            int count = storedCounts[run];
-            int wrappedCount = Math.max(count - list.heads[run], 0);
-            int firstRow = runs.getEnd(run) - count;
-            for (int lane = 0; lane < lanes.length; lane++) {
-                lanes[lane].storeWords(values.getLane(lane), firstRow, list.getAddress(run, count), wrappedCount);
-                lanes[lane].storeWords(
-                        values.getLane(lane),
-                        firstRow + wrappedCount,
-                        list.getAddress(run, count - wrappedCount),
-                        count - wrappedCount);
+    private void appendRun(long record, RowBuffer rows, int firstRow, int endRow) {
+        int end = Memory.getInt(record + KeyRecord.END);
+        long openChunk = record + KeyRecord.OPEN_CHUNK;
+        for (int row = firstRow; row < endRow; ) {
+            int rowIndex = end & (CHUNK_ROWS - 1);
+            int count = Math.min(endRow - row, CHUNK_ROWS - Math.max(rowIndex, row & (CHUNK_ROWS - 1)));
+            chunks.writeRows(rows, row, count, openChunk, rowIndex);
+            row += count;
+            end += count;
+            if (rowIndex + count == CHUNK_ROWS) {
+                sealOpenChunk(record, end);
             }
         }
+        Memory.putInt(record + KeyRecord.END, end);
     }
 
-    private void gatherValues(int[] addresses, int count, ValueArray target) {
-        RingLane[] lanes = store.getLanes();
-        for (int lane = 0; lane < lanes.length; lane++) {
+    private void sealOpenChunk(long record, int end) {
+        int rowCount = end - Memory.getInt(record + KeyRecord.FIRST);
+        long directory = record + Memory.getInt(record + KeyRecord.DIRECTORY_OFFSET);
+        long entry = chunks.sealChunk(ChunkLog.toReference(chunks.getCurrentTag(), record + KeyRecord.OPEN_CHUNK));
+        Memory.putLong(directory + ((rowCount >>> CHUNK_SHIFT) - 1L) * Long.BYTES, entry);
+        chunks.clearMasks(record + KeyRecord.OPEN_CHUNK);
+        maxRowCount = Math.max(maxRowCount, rowCount + CHUNK_ROWS);
+    }
 
-            lanes[lane].gatherWords(addresses, count, target.getLane(lane));
+    /** Gives a record the current tag, {@code rowEpoch}, and room for {@code addedCount} rows. Returns its address. */
+    private long prepareRecord(int keyId, int addedCount, long rowEpoch) {
+        if (!copy.tryLoad(keyId)) {
+            copy.epoch = rowEpoch;
+            copy.tag = chunks.getCurrentTag();
+            maxRowCount = Math.max(maxRowCount, CHUNK_ROWS);
         }
-    }
-
-    private void prefetchAddresses(int[] addresses, int count) {
-        store.getLanes()[0].prefetchWords(addresses, count);
+        if (copy.epoch < rowEpoch) {
+            copy.boundaries.add(copy.epoch);
+            copy.boundaries.add(copy.end);
+            copy.removeExpiredBoundaries();
+            copy.epoch = rowEpoch;
+        }
+        int openCount = copy.countOpenRows();
+        int chunkCount = copy.directory.size() + (openCount + addedCount) / CHUNK_ROWS;
+        copy.openCapacity = Math.max(copy.openCapacity, KeyRecord.chooseOpenCapacity(openCount + addedCount));
+        if (chunkCount > copy.directoryCapacity) {
+            copy.directoryCapacity = chunkCount;
+            fullKeyIds.add(keyId);
+        }
+        if (copy.tag == chunks.getCurrentTag()) {
+            return copy.store();
+        }
+        decoder.selectRows(copy.findChunk(copy.directory.size()), ~(-1L << openCount));
+        RowBuffer openRows = decoder.decodeRows();
+        formats.packRows(openRows);
+        copy.tag = chunks.getCurrentTag();
+        long record = copy.store();
+        chunks.clearMasks(record + KeyRecord.OPEN_CHUNK);
+        if (openCount > 0) {
+            chunks.writeRows(openRows, 0, openCount, record + KeyRecord.OPEN_CHUNK, 0);
+        }
+        return record;
     }
 }

@@ -1,2 +1,2 @@
-/** Retains the latest values of each key in rings, and encodes them for checkpoints. */
+/** What a group retains of the rows of each key, in the state store, and the cursors that find the rows which leave a frame. */
 package io.bullpen.runtime.over.history;

@@ -7,8 +7,7 @@ import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.runtime.Estimates;
 import io.bullpen.runtime.over.block.EstimateBuffer;
 import io.bullpen.runtime.over.block.ValueArray;
-import io.bullpen.runtime.over.history.ArgumentValues;
-import io.bullpen.runtime.over.history.RowHistory;
+import io.bullpen.runtime.over.block.ValueBounds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,23 +19,23 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public sealed interface SumFormat permits CountFormat, WordFormat, WideFormat, DoubleFormat {
-    /** Returns the cheapest format for {@code maxFrameSize} of the values so far, or null if none can hold them. */
-    static @Nullable SumFormat chooseFormat(AggregateFunction function, ArgumentValues argument, int maxFrameSize) {
+    /** Returns the cheapest format for {@code maxFrameSize} values within {@code bounds}, or null if none can hold them. */
+    static @Nullable SumFormat chooseFormat(
+            AggregateFunction function, SqlType type, ValueBounds bounds, int maxFrameSize) {
         if (function == AggregateFunction.COUNT) {
             return new CountFormat();
         }
         boolean average = function == AggregateFunction.AVG;
         int countBits = Integer.SIZE - Integer.numberOfLeadingZeros(maxFrameSize);
-        RowHistory history = argument.getHistory();
-        if (argument.getType().kind() == TypeKind.DOUBLE) {
-            return history.isWide() ? null : DoubleFormat.fitExponents(history.getBounds(), countBits, average);
+        if (type.kind() == TypeKind.DOUBLE) {
+            return bounds.isWide() ? null : DoubleFormat.fitExponents(bounds, countBits, average);
         }
-        int scale = argument.getType().scale();
-        if (history.getMagnitudeBits() <= countLowerBits(countBits)) {
+        int scale = type.scale();
+        if (bounds.getMagnitudeBits() <= countLowerBits(countBits)) {
             return new WordFormat(countBits, scale, average);
         }
         WideFormat wide = new WideFormat(countBits, scale, average);
-        return history.getMagnitudeBits() <= wide.getMaxMagnitudeBits() ? wide : null;
+        return bounds.getMagnitudeBits() <= wide.getMaxMagnitudeBits() ? wide : null;
     }
 
     /** Returns the bits that digit 0 has for a value, beside its sign, its count and the growth of its sum. */

@@ -1,0 +1,220 @@
+package io.bullpen.runtime.over;
+
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.BufferPool;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.over.block.FrameRows;
+import io.bullpen.runtime.over.block.PartialColumn;
+import io.bullpen.runtime.over.block.RowSelection;
+import io.bullpen.runtime.over.block.ValueArray;
+import io.bullpen.runtime.over.function.CumulativeFunction;
+import io.bullpen.runtime.over.function.CursorValue;
+import io.bullpen.runtime.over.function.DequeExtreme;
+import io.bullpen.runtime.over.function.FrameFunction;
+import io.bullpen.runtime.over.function.SlidingAccumulators;
+import io.bullpen.runtime.over.function.SlidingSum;
+import io.bullpen.runtime.over.history.CumulativeStates;
+import io.bullpen.runtime.over.history.ExtremeDeques;
+import io.bullpen.runtime.over.history.FrameCursor;
+import io.bullpen.runtime.over.history.KeySlots;
+import io.bullpen.runtime.over.history.RangeCursor;
+import io.bullpen.runtime.over.history.Ranks;
+import io.bullpen.runtime.over.history.RowHistory;
+import io.bullpen.runtime.over.history.RowsCursor;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The functions of one operator's calls, on the state of its group. */
+final class OperatorCalls {
+    private final GroupState state;
+    private final FrameRows allRows;
+    private final Function<GroupCall, FrameRows> demandedRows;
+    private final List<FrameFunction> functions = new ArrayList<>();
+    private final List<Runnable> dequeAppenders = new ArrayList<>();
+    private final Map<CursorKey, FrameCursor> cursors = new LinkedHashMap<>();
+    private final Map<List<?>, ColumnReader> earliestResults = new HashMap<>();
+    private final Map<String, ColumnReader> resultsByName = new HashMap<>();
+
+    /** Everything that determines the slots of a cursor. */
+    private record CursorKey(
+            int historyId,
+            int lane,
+            Frame frame,
+            long rowLimit,
+            boolean findsFirstRows,
+            long startNanos,
+            @Nullable Expression demand,
+            boolean sharesFrames) {}
+
+    /** Calls that are not in {@code boundNames} only update the stored state. */
+    OperatorCalls(
+            GroupState state,
+            List<GroupCall> calls,
+            Set<String> boundNames,
+            FrameRows allRows,
+            Function<GroupCall, FrameRows> demandedRows) {
+        this.state = state;
+        this.allRows = allRows;
+        this.demandedRows = demandedRows;
+        Map<Integer, List<GroupCall>> callsByDequeId = new LinkedHashMap<>();
+        for (GroupCall call : calls.stream()
+                .sorted(Comparator.comparingLong(GroupCall::getStartNanos))
+                .toList()) {
+            CallStorage storage = call.getStorage();
+            if (storage == CallStorage.DEQUES) {
+                callsByDequeId
+                        .computeIfAbsent(getStructureId(call), _ -> new ArrayList<>())
+                        .add(call);
+            }
+            if (storage == CallStorage.CUMULATIVE
+                    || (storage != CallStorage.NONE && boundNames.contains(call.getName()))) {
+                resultsByName.put(call.getName(), addCall(call));
+            }
+        }
+        callsByDequeId.values().forEach(sharing -> dequeAppenders.add(bindDequeAppender(sharing)));
+    }
+
+    ColumnReader getResults(String callName) {
+        return Objects.requireNonNull(resultsByName.get(callName), callName);
+    }
+
+    void finishTile() {
+        functions.forEach(FrameFunction::finishTile);
+        dequeAppenders.forEach(Runnable::run);
+    }
+
+    long getCacheBytes() {
+        long byteCount = 0;
+        for (FrameFunction function : functions) {
+            byteCount += function.getCacheBytes();
+        }
+        for (FrameCursor cursor : cursors.values()) {
+            byteCount += cursor.getSlots().getHeapBytes();
+        }
+        return byteCount;
+    }
+
+    void clearCaches() {
+        functions.forEach(FrameFunction::clearCache);
+        cursors.values().stream()
+                .map(FrameCursor::getSlots)
+                .filter(slots -> slots.getHeapBytes() > 0)
+                .forEach(KeySlots::clear);
+    }
+
+    private int getStructureId(GroupCall call) {
+        return state.getLayout().getAssignment(call).structureId();
+    }
+
+    /** A call that differs from an earlier one only in its start has the same results, except for keys whose frames reach back that far. */
+    private ColumnReader addCall(GroupCall call) {
+        AggregateCall aggregate = call.getCall().aggregate();
+        FrameRows rows = demandedRows.apply(call);
+        List<?> computation = List.of(
+                state.getLayout().getAssignment(call),
+                aggregate.function(),
+                call.getCall().getConstant(),
+                call.getFrame());
+        boolean canShare = call.getStorage() == CallStorage.HISTORY && call.demand() == null;
+        ColumnReader earliest = canShare ? earliestResults.get(computation) : null;
+        FrameFunction function = switch (call.getStorage()) {
+            case HISTORY -> createHistoryFunction(call, earliest != null);
+            case DEQUES ->
+                new DequeExtreme(call.started(), rows, state.getStructure(getStructureId(call), ExtremeDeques.class));
+            case CUMULATIVE ->
+                new CumulativeFunction(
+                        aggregate, rows, state.getStructure(getStructureId(call), CumulativeStates.class));
+            case NONE -> throw new IllegalArgumentException("call " + call.getName() + " needs no function");
+        };
+        functions.add(function);
+        if (canShare) {
+            earliestResults.putIfAbsent(computation, function);
+        }
+        return function.getRows().equals(allRows)
+                ? function
+                : new PartialColumn(aggregate.type(), allRows, function.getRows(), function, earliest);
+    }
+
+    private FrameFunction createHistoryFunction(GroupCall call, boolean sharesFrames) {
+        AggregateCall aggregate = call.getCall().aggregate();
+        GroupLayout.Assignment assignment = state.getLayout().getAssignment(call);
+        CursorKey key = new CursorKey(
+                assignment.structureId(),
+                assignment.lane(),
+                call.getFrame(),
+                call.getFrame().unit() == Frame.Unit.ROWS ? CallStorage.countRetainedRows(call.getCall()) : 0,
+                aggregate.function() == AggregateFunction.FIRST_VALUE,
+                call.getStartNanos(),
+                call.demand(),
+                sharesFrames);
+        FrameCursor cursor = cursors.computeIfAbsent(key, _ -> createCursor(key, call));
+        if (CursorValue.supportsCall(aggregate)) {
+            return new CursorValue(aggregate, cursor, assignment.columns());
+        }
+        return SlidingSum.supportsCall(aggregate)
+                ? new SlidingSum(
+                        call.getCall(),
+                        cursor,
+                        assignment.columns().getFirst(),
+                        name -> openSlots(key + " " + call.getName() + " " + name, call))
+                : new SlidingAccumulators(call.getCall(), cursor, assignment.columns());
+    }
+
+    private FrameCursor createCursor(CursorKey key, GroupCall call) {
+        var source = new FrameCursor.Source(
+                state.getStructure(key.historyId(), RowHistory.class),
+                key.lane(),
+                key.startNanos(),
+                openSlots(key.toString(), call),
+                demandedRows.apply(call),
+                key.sharesFrames());
+        return key.frame().unit() == Frame.Unit.ROWS
+                ? new RowsCursor(source, Math.toIntExact(key.rowLimit()), key.findsFirstRows())
+                : new RangeCursor(source, key.frame(), key.findsFirstRows());
+    }
+
+    /** Without stored slots, a restore would read all rows of the long frames. */
+    private KeySlots openSlots(String name, GroupCall call) {
+        return KeySlots.open(state.getStored(), name, call.demand() == null && call.getLengthClass() > 0);
+    }
+
+    private Runnable bindDequeAppender(List<GroupCall> calls) {
+        GroupCall first = calls.getFirst();
+        ExtremeDeques deques = state.getStructure(getStructureId(first), ExtremeDeques.class);
+        FrameRows rows = FrameRows.uniteRows(calls.stream().map(demandedRows).toList(), allRows.getBorrower());
+        Expression argument = first.listInputs().getFirst();
+        boolean greatest = first.getCall().aggregate().function() == AggregateFunction.MAX;
+        Supplier<ValueArray> values = rows.bindValues(argument);
+        Supplier<ValueArray> times =
+                first.getFrame().preceding() == Frame.UNBOUNDED ? null : rows.bindValues(PhysicalOperator.TIME);
+        BufferPool.Borrower borrower = rows.createScratchBorrower();
+        Supplier<Ranks> ranks = borrower.bindBuffer(Ranks.class, Ranks::new);
+        return () -> {
+            RowSelection selection = rows.readSelection();
+            if (selection.getRowCount() > 0) {
+                ranks.get().encodeValues(values.get(), selection.getRowCount(), argument.type(), greatest);
+                deques.appendRuns(
+                        selection.getKeyIds(),
+                        selection.getStarts(),
+                        selection.getRunCount(),
+                        ranks.get(),
+                        times == null ? LongArrays.EMPTY_ARRAY : times.get().getWords());
+                borrower.returnBuffers();
+            }
+        };
+    }
+}

@@ -1,2 +1,0 @@
-/** Determines the rows that each frame covers. */
-package io.bullpen.runtime.over.frame;

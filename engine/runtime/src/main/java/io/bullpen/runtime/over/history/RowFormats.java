@@ -1,0 +1,273 @@
+package io.bullpen.runtime.over.history;
+
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.SqlType;
+import io.bullpen.runtime.over.block.ValueArray;
+import io.bullpen.runtime.over.block.ValueBounds;
+import io.bullpen.state.Memory;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The encodings of the rows of one history. A row has a <em>field</em> of 1 to 8 bytes for the low word of each column, and one
+ * for its high word once a value has needed that. A field holds the difference from a base, and its least value is NULL. Values
+ * that do not fit start a wider format. Earlier rows keep theirs, so a <em>row reference</em> names it:
+ *
+ * <pre>
+ * | the row counts as NULL: 1 bit | format: 15 bits | address: 48 bits |
+ * </pre>
+ */
+final class RowFormats {
+    /** Each field widens at most 8 times, so this many columns have fewer than {@code 1 << FORMAT_BITS} formats. */
+    static final int MAX_COLUMN_COUNT = 24;
+
+    static final int FORMAT_BITS = 9;
+    static final int ADDRESS_BITS = 48;
+    static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
+    static final int FORMAT_MASK = (1 << FORMAT_BITS) - 1;
+
+    private final List<SqlType> types;
+    private final ValueBounds[] bounds;
+
+    /** The low and the high word of each column. */
+    private final Field[] fields;
+
+    private int[] rowSizes = {};
+
+    /** Its arrays have an element per format. */
+    private static final class Field {
+        int[] offsets = {};
+
+        /** The bits of a word that are not stored, which is 64 if the format lacks the field. */
+        int[] shifts = {};
+
+        long[] bases = {};
+
+        int getWidth() {
+            return (Long.SIZE - shifts[shifts.length - 1]) / Byte.SIZE;
+        }
+
+        long getBase() {
+            return bases[bases.length - 1];
+        }
+
+        boolean coversWords(long min, long max) {
+            long radius = (1L << (Byte.SIZE * getWidth() - 1)) - 1;
+            return getWidth() == Long.BYTES
+                    || (getWidth() > 0
+                            && Long.compareUnsigned(max - min, 2 * radius) <= 0
+                            && Long.compareUnsigned(min - getBase() + radius, 2 * radius) <= 0
+                            && Long.compareUnsigned(max - getBase() + radius, 2 * radius) <= 0);
+        }
+    }
+
+    RowFormats(List<SqlType> types) {
+        this.types = types;
+        bounds = new ValueBounds[types.size()];
+        Arrays.fill(bounds, ValueBounds.EMPTY);
+        fields = Stream.generate(Field::new).limit(2L * types.size()).toArray(Field[]::new);
+        int[] widths = new int[fields.length];
+        Arrays.setAll(widths, index -> 1 - index % 2);
+        addFormat(widths, new long[fields.length]);
+    }
+
+    int getCurrentFormat() {
+        return rowSizes.length - 1;
+    }
+
+    /** Returns the bytes of a row, by format. */
+    int[] getRowSizes() {
+        return rowSizes;
+    }
+
+    /** Returns the bounds of all values that a column has had. */
+    ValueBounds getBounds(int column) {
+        return bounds[column];
+    }
+
+    void writeTo(ByteWriter target) {
+        Arrays.stream(bounds).forEach(columnBounds -> columnBounds.writeTo(target));
+        target.writeVarint(getCurrentFormat());
+        for (int format = 1; format < rowSizes.length; format++) {
+            for (Field field : fields) {
+                target.writeVarint((Long.SIZE - field.shifts[format]) / Byte.SIZE);
+                target.writeVarint(field.bases[format]);
+            }
+        }
+    }
+
+    /** Reads what {@link #writeTo} wrote, before any value is admitted. */
+    void readFrom(ByteReader source) {
+        Arrays.setAll(bounds, _ -> ValueBounds.readFrom(source));
+        int[] widths = new int[fields.length];
+        long[] bases = new long[fields.length];
+        for (int remaining = source.readVarintAsInt(); remaining > 0; remaining--) {
+            for (int index = 0; index < fields.length; index++) {
+                widths[index] = source.readVarintAsInt();
+                bases[index] = source.readVarint();
+            }
+            addFormat(widths, bases);
+        }
+    }
+
+    /** Makes the current format wide enough for the values of {@code rows}. */
+    void admitValues(RowBuffer rows) {
+        for (int column = 0; column < bounds.length; column++) {
+            ValueBounds previous = bounds[column];
+            bounds[column] = previous.uniteWith(
+                    ValueBounds.measureValues(rows.columns[column], rows.rowCount, types.get(column)));
+            ValueBounds current = bounds[column];
+            if (current.minWord() <= current.maxWord()) {
+                widenField(2 * column, current.minWord(), current.maxWord(), previous.minWord() <= previous.maxWord());
+            }
+            if (current.isWide()) {
+                long limit = Long.MAX_VALUE >> (Long.SIZE - 1 - Math.max(current.highWordBits(), 1));
+                widenField(2 * column + 1, -limit, limit, /* hadValues= */ true);
+            }
+        }
+    }
+
+    /** Encodes {@code rows} in the current format, as the 8-byte slices that {@link #writeRows} stores. */
+    void packRows(RowBuffer rows) {
+        int count = rows.rowCount;
+        long[][] slices = rows.resetSlices(Math.ceilDiv(rowSizes[getCurrentFormat()], Long.BYTES));
+        for (int index = 0; index < fields.length; index++) {
+            Field field = fields[index];
+            if (field.getWidth() > 0) {
+                long[] words = index % 2 == 0 ? rows.columns[index / 2].getWords() : rows.readHighWords(index / 2);
+                int offset = field.offsets[getCurrentFormat()];
+                int shift = field.shifts[getCurrentFormat()];
+                int firstBit = offset % Long.BYTES * Byte.SIZE;
+                packField(words, count, field.getBase(), shift, firstBit, 0, slices[offset / Long.BYTES]);
+                if (firstBit > shift) {
+                    packField(
+                            words,
+                            count,
+                            field.getBase(),
+                            shift,
+                            0,
+                            Long.SIZE - firstBit,
+                            slices[offset / Long.BYTES + 1]);
+                }
+            }
+        }
+    }
+
+    /** Stores {@code count} packed rows from {@code firstRow}. It overwrites up to 7 bytes after them. */
+    void writeRows(RowBuffer rows, int firstRow, int count, long address) {
+        int rowSize = rowSizes[getCurrentFormat()];
+        long[][] slices = rows.slices;
+        if (rows.sliceCount == 1) {
+            long[] slice = slices[0];
+            for (int i = 0; i < count; i++) {
+                Memory.putLong(address + (long) i * rowSize, slice[firstRow + i]);
+            }
+            return;
+        }
+        for (int i = 0; i < count; i++) {
+            for (int slice = 0; slice < rows.sliceCount; slice++) {
+                Memory.putLong(address + (long) i * rowSize + (long) slice * Long.BYTES, slices[slice][firstRow + i]);
+            }
+        }
+    }
+
+    /** Returns the value of the first column, which must be present and not wide. */
+    long readFirstWord(long row) {
+        int format = getFormat(row);
+        int shift = fields[0].shifts[format];
+        return (Memory.getLong(row & ADDRESS_MASK) << shift >> shift) + fields[0].bases[format];
+    }
+
+    /** Replaces the values of {@code target} by those of the first {@code count} of {@code rows}. */
+    void readValues(int column, long[] rows, int count, ValueArray target) {
+        target.reset(count, bounds[column].isWide());
+        long[] words = target.getWords();
+        readField(fields[2 * column], rows, count, words);
+        if (target.isWide()) {
+            Field high = fields[2 * column + 1];
+            long[] highWords = target.getLeadingWords();
+            readField(high, rows, count, highWords);
+            for (int i = 0; i < count; i++) {
+                if (high.shifts[getFormat(rows[i])] == Long.SIZE) {
+                    highWords[i] = ValueArray.extendWord(words[i]);
+                }
+            }
+        }
+    }
+
+    private static int getFormat(long row) {
+        return (int) (row >>> ADDRESS_BITS) & FORMAT_MASK;
+    }
+
+    private static void readField(Field field, long[] rows, int count, long[] words) {
+        int[] offsets = field.offsets;
+        int[] shifts = field.shifts;
+        long[] bases = field.bases;
+        // The loads have a loop of their own, so that many cache misses overlap. The second loop is then vectorized.
+        int lastFormat = offsets.length - 1;
+        int formatBits = 0;
+        for (int i = 0; i < count; i++) {
+            int format = getFormat(rows[i]);
+            formatBits |= format ^ lastFormat;
+            words[i] = Memory.getLong((rows[i] & ADDRESS_MASK) + offsets[format]);
+        }
+        if (formatBits == 0) {
+            int shift = shifts[lastFormat];
+            long base = bases[lastFormat];
+            for (int i = 0; i < count; i++) {
+                words[i] = decodeWord(words[i], shift, base, rows[i]);
+            }
+        } else {
+            for (int i = 0; i < count; i++) {
+                words[i] = decodeWord(words[i], shifts[getFormat(rows[i])], bases[getFormat(rows[i])], rows[i]);
+            }
+        }
+    }
+
+    private static long decodeWord(long stored, int shift, long base, long row) {
+        long aligned = stored << shift;
+        long presentMask = ~((aligned & -aligned) | row) >> 63;
+        return ((((aligned >> shift) + base) ^ ValueArray.NULL_WORD) & presentMask) ^ ValueArray.NULL_WORD;
+    }
+
+    private static void packField(
+            long[] words, int count, long base, int shift, int leftShift, int rightShift, long[] slice) {
+        for (int i = 0; i < count; i++) {
+            long presentMask = ~(words[i] & -words[i]) >> 63;
+            long aligned = ((((words[i] - base) << shift) ^ Long.MIN_VALUE) & presentMask) ^ Long.MIN_VALUE;
+            slice[i] |= aligned >>> shift << leftShift >>> rightShift;
+        }
+    }
+
+    private void widenField(int index, long min, long max, boolean hadValues) {
+        if (fields[index].coversWords(min, max)) {
+            return;
+        }
+        int[] widths = Arrays.stream(fields).mapToInt(Field::getWidth).toArray();
+        long[] bases = Arrays.stream(fields).mapToLong(Field::getBase).toArray();
+        // One further bit leaves room for the range to double.
+        int neededWidth = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(max - min) + 1, Byte.SIZE);
+        widths[index] = Math.min(Long.BYTES, Math.max(neededWidth, widths[index] + (hadValues ? 1 : 0)));
+        bases[index] = widths[index] == Long.BYTES ? 0 : min + ((max - min) >>> 1);
+        addFormat(widths, bases);
+    }
+
+    private void addFormat(int[] widths, long[] bases) {
+        int format = rowSizes.length;
+        int offset = 0;
+        for (int index = 0; index < fields.length; index++) {
+            Field field = fields[index];
+            field.offsets = Arrays.copyOf(field.offsets, format + 1);
+            field.shifts = Arrays.copyOf(field.shifts, format + 1);
+            field.bases = Arrays.copyOf(field.bases, format + 1);
+            field.offsets[format] = offset;
+            field.shifts[format] = Long.SIZE - Byte.SIZE * widths[index];
+            field.bases[format] = bases[index];
+            offset += widths[index];
+        }
+        rowSizes = Arrays.copyOf(rowSizes, format + 1);
+        rowSizes[format] = offset;
+    }
+}

@@ -1,0 +1,187 @@
+package io.bullpen.runtime.over;
+
+import static io.bullpen.runtime.over.OverPlans.INTEGER;
+import static io.bullpen.runtime.over.OverPlans.KEY;
+import static io.bullpen.runtime.over.OverPlans.TEXT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.data.Position;
+import io.bullpen.data.SqlType;
+import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PhysicalOperator.StartedCall;
+import io.bullpen.runtime.Step;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Checks how much a group retains. */
+class GroupMemoryTest {
+    private static final Step STEP = new Step(Position.BEGINNING, Position.BEGINNING, false);
+    private static final String TIME = PhysicalOperator.TIME.name();
+
+    private final Random random = new Random(1);
+
+    @Test
+    void retainsFewRowsForTheExtremesOfLongFrames() {
+        GroupHarness harness = createHarness(
+                OverPlans.createCall(AggregateFunction.MAX, INTEGER, new Frame(Frame.Unit.RANGE, 1_000_000), 0),
+                OverPlans.createCall(AggregateFunction.MIN, INTEGER, new Frame(Frame.Unit.ROWS, 1_000_000), 0));
+
+        harness.runStep(STEP, drawRows(100_000, List.of(), 0));
+
+        assertThat(measureBytes(harness)).isLessThan(10_000);
+    }
+
+    @Test
+    void storesTheRowsOfALongFrameOnceForAllFilters() {
+        int frameRows = 50_000;
+        List<ColumnReference> filters = createFilters(6);
+        GroupHarness harness = createFilteredHarness(filters, _ -> new Frame(Frame.Unit.RANGE, frameRows));
+
+        harness.runStep(STEP, drawRows(3 * frameRows, filters, 0.9));
+
+        // A row has 3 bytes of time, 2 of value and 6 bits.
+        assertThat(measureBytes(harness)).isBetween(5L * frameRows, 8L * frameRows);
+        assertThat(harness.getGroup().getRetainedBytes()).isLessThan(frameRows / 2);
+    }
+
+    @Test
+    void discardsTheRowsBetweenThoseOfARareFilter() {
+        List<ColumnReference> filters = createFilters(2);
+        GroupHarness harness =
+                createFilteredHarness(filters, index -> new Frame(Frame.Unit.ROWS, index == 0 ? 9 : 199));
+        List<Map<String, Object>> rows = drawRows(100_000, filters, 1);
+        rows.forEach(row -> row.put(filters.getLast().name(), random.nextInt(400) == 0));
+
+        harness.runStep(STEP, rows);
+
+        assertThat(harness.getGroup().getState().getLiveBytes()).isLessThan(5_000);
+    }
+
+    @Test
+    void attributesALongFrameToItsOperator() {
+        List<ColumnReference> filters = createFilters(2);
+        GroupHarness harness =
+                createFilteredHarness(filters, index -> new Frame(Frame.Unit.ROWS, index == 0 ? 9 : 99_999));
+
+        harness.runStep(STEP, drawRows(100_000, filters, 1));
+
+        assertThat(harness.getOperator(0).measureStateFraction()).isLessThan(0.05);
+        assertThat(harness.getOperator(1).measureStateFraction()).isBetween(0.95, 1.0);
+    }
+
+    /** The chunks of rare keys outlive their neighbors in the log, and most keys expire. */
+    @Test
+    void keepsLongFramesWhileChunksMoveAndKeysExpire() {
+        long rangeNanos = 8_000_000_000L;
+        GroupHarness harness = createHarness(
+                OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.RANGE, rangeNanos), 0));
+        Map<String, TreeMap<Long, Long>> sumsByKey = new HashMap<>();
+        for (long second = 0; second < 40; second++) {
+            long time = second * 1_000_000_000;
+            List<Map<String, Object>> rows = new ArrayList<>();
+            for (int i = 0; i < 16_000; i++) {
+                String key = i < 15_000 ? "frequent" : i < 15_200 ? "rare" + second % 7 : second + "/" + i;
+                long value = random.nextLong() >> 20;
+                rows.add(Map.of(KEY.name(), key, TIME, time, INTEGER.name(), value));
+                sumsByKey.computeIfAbsent(key, _ -> new TreeMap<>()).merge(time, value, Long::sum);
+            }
+            for (List<Object> result : harness.runStep(STEP, rows)) {
+                long expected = sumsByKey.get(result.getFirst()).tailMap(time - rangeNanos).values().stream()
+                        .mapToLong(sum -> sum)
+                        .sum();
+                assertThat(result.getLast()).isEqualTo(expected);
+            }
+            harness = second % 19 == 18 ? harness.restoreCopy() : harness;
+        }
+        assertThat(OverPlans.countKeysWithState(harness.getGroup())).isLessThan(16_000);
+    }
+
+    @Test
+    void releasesStringsThatLeftTheFrames() {
+        GroupHarness harness = createHarness(
+                OverPlans.createCall(AggregateFunction.MIN, TEXT, new Frame(Frame.Unit.ROWS, 2), 0),
+                OverPlans.createCall(
+                        AggregateFunction.FIRST_VALUE, TEXT, new Frame(Frame.Unit.ROWS, Frame.UNBOUNDED), 0));
+        IntFunction<String> texts = index -> "x".repeat(10_000) + (10_000 + index);
+        for (int i = 0; i < 2_000; i++) {
+            assertThat(harness.runStep(STEP, List.of(Map.of(TEXT.name(), texts.apply(i))))
+                            .getFirst())
+                    .containsExactly(null, 0L, texts.apply(Math.max(0, i - 2)), texts.apply(0));
+        }
+        assertThat(harness.getState().getHeapBytes() + harness.getGroup().getRetainedBytes())
+                .isLessThan(4 << 20);
+    }
+
+    @Test
+    void freesKeysThatLeftTheRangeFrames() {
+        int keysPerStep = 2_048;
+        GroupHarness harness = createHarness(
+                OverPlans.createCall(AggregateFunction.MAX, INTEGER, new Frame(Frame.Unit.RANGE, 2), 0),
+                OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.RANGE, 2), 0));
+        for (long time = 0; time < 60; time++) {
+            List<Map<String, Object>> rows = new ArrayList<>();
+            // Each key occurs in the step that creates it and two steps later, when its first row is about to expire.
+            for (long creationTime : new long[] {time, time - 2}) {
+                for (int i = 0; i < keysPerStep; i++) {
+                    rows.add(Map.of(KEY.name(), creationTime + "/" + i, TIME, time, INTEGER.name(), 1L));
+                }
+            }
+
+            assertThat(harness.runStep(STEP, rows).stream()
+                            .mapToLong(row -> (Long) row.getLast())
+                            .sum())
+                    .isEqualTo((time < 2 ? 2L : 3L) * keysPerStep);
+
+            harness = time == 25 ? harness.restoreCopy() : harness;
+            assertThat(OverPlans.countKeysWithState(harness.getGroup())).isLessThanOrEqualTo(21 * keysPerStep);
+        }
+    }
+
+    private static long measureBytes(GroupHarness harness) {
+        return harness.getGroup().getState().getLiveBytes() + harness.getGroup().getRetainedBytes();
+    }
+
+    private static List<ColumnReference> createFilters(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> new ColumnReference("filter " + index, SqlType.BOOLEAN))
+                .toList();
+    }
+
+    private static GroupHarness createHarness(StartedCall... calls) {
+        return GroupHarness.of(OverPlans.createPlan(List.of(KEY), List.of(calls)));
+    }
+
+    /** Returns a harness with one SUM per filter. */
+    private GroupHarness createFilteredHarness(List<ColumnReference> filters, IntFunction<Frame> frames) {
+        List<GroupHarness.Member> members = new ArrayList<>();
+        for (ColumnReference filter : filters) {
+            StartedCall call = OverPlans.createCall(
+                    filter.name(), AggregateFunction.SUM, INTEGER, frames.apply(members.size()), 0);
+            members.add(new GroupHarness.Member(OverPlans.createPlan(List.of(KEY), List.of(call)), List.of(filter)));
+        }
+        return new GroupHarness(random, members, null);
+    }
+
+    /** Returns a row per nanosecond, of one key. */
+    private List<Map<String, Object>> drawRows(int rowCount, List<ColumnReference> filters, double selectivity) {
+        return LongStream.range(0, rowCount)
+                .mapToObj(time -> {
+                    Map<String, Object> row =
+                            new HashMap<>(Map.of(TIME, time, INTEGER.name(), random.nextLong(10_000)));
+                    filters.forEach(filter -> row.put(filter.name(), random.nextDouble() < selectivity));
+                    return row;
+                })
+                .toList();
+    }
+}
