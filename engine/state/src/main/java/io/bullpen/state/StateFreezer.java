@@ -21,36 +21,26 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class StateFreezer {
-    private static final int MAX_FILE_PAGES = 64;
-
-    /** Applies to small pages, because cleaning would rewrite smaller files again and again. */
-    private static final int MIN_FILE_BYTES = 1 << 20;
-
-    private final StateStore store;
+    private final PageFileFiller filler;
     private final boolean incremental;
-    private final int maxFileBytes;
     private final SequencedSet<PageFile> files = new LinkedHashSet<>();
     private final Map<StateSpace, FrozenSpace> frozenSpaces = new HashMap<>();
 
-    /** Pages that are likely to die together share a file: those of logs, and the others, which the next checkpoints supersede. */
-    private final @Nullable PageFile[] openFiles = new PageFile[2];
-
     private record FrozenSpace(ByteSlice structures, SequencedSet<PageFile> files) {}
 
-    private StateFreezer(StateStore store, boolean incremental) {
-        this.store = store;
+    private StateFreezer(PageFileFiller filler, boolean incremental) {
+        this.filler = filler;
         this.incremental = incremental;
-        maxFileBytes = Math.max(MIN_FILE_BYTES, MAX_FILE_PAGES * store.getMaxPageBytes());
     }
 
-    /** Returns a freezer whose new files must be stored before the next checkpoint, which refers to them. */
+    /** Returns a freezer whose new files must be stored after all freezers of this checkpoint have run, and before the next one. */
     public static StateFreezer forCheckpoint(StateStore store) {
-        return new StateFreezer(store, true);
+        return new StateFreezer(store.getCheckpointFiller(), true);
     }
 
     /** Returns a freezer that shares no file with a checkpoint. */
     public static StateFreezer forCopy(StateStore store) {
-        return new StateFreezer(store, false);
+        return new StateFreezer(new PageFileFiller(store), false);
     }
 
     /** Returns the directory of {@code spaces}. One that is in several directories is frozen, and later restored, once. */
@@ -124,14 +114,9 @@ public final class StateFreezer {
                 && (page.isMissing() || !stored.file().isRetired())) {
             return stored;
         }
-        int kind = (stored != null && stored.length() == page.length) || page.owner.isLongLived(page) ? 0 : 1;
-        PageFile file = openFiles[kind];
-        if (file == null || file.getFrozenBytes() + page.length > maxFileBytes) {
-            file = store.createPageFile(kind == 0);
-            openFiles[kind] = file;
-        }
+        boolean retired = stored != null && stored.length() == page.length;
         page.frozen = true;
-        PageFile.Location location = file.freezePage(page);
+        PageFile.Location location = filler.addPage(page, retired || page.owner.isLongLived(page));
         if (incremental) {
             page.setLocation(location);
         }

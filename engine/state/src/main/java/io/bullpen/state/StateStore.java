@@ -29,6 +29,7 @@ public final class StateStore implements AutoCloseable {
     private final AtomicLong residentBytes = new AtomicLong();
     private final AtomicInteger nextSpaceNumber = new AtomicInteger();
     private final AtomicInteger nextFileNumber = new AtomicInteger();
+    private final PageFileFiller checkpointFiller = new PageFileFiller(this);
     private volatile boolean closed;
 
     /** Opens a reservation of {@code memory}, and closes it with the store. */
@@ -139,6 +140,10 @@ public final class StateStore implements AutoCloseable {
 
     void removeSpace(StateSpace space) {
         spaces.remove(space);
+    }
+
+    PageFileFiller getCheckpointFiller() {
+        return checkpointFiller;
     }
 
     PageFile createPageFile(boolean longLived) {
