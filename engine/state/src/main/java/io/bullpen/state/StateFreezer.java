@@ -8,7 +8,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Describes spaces at one step boundary, and assigns the pages that no stored file has to new {@link PageFile}s. It copies no

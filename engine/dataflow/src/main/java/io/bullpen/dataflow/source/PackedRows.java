@@ -7,7 +7,9 @@ import io.bullpen.data.Position;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.state.VectorCodec;
-import io.bullpen.state.StateLog;
+import io.bullpen.state.EntryLog;
+import io.bullpen.state.Memory;
+import io.bullpen.state.StateSpace;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.NavigableSet;
@@ -33,22 +35,25 @@ final class PackedRows {
 
     private static final int MAX_KEPT_BUFFER_BYTES = 1 << 20;
 
-    private final StateLog log;
+    private final StateSpace space;
+    private final EntryLog log;
     private final Vector[] columns;
     private final int[] rows;
     private final NavigableSet<Block> blocks =
-            new TreeSet<>(Comparator.comparing(Block::first).thenComparingLong(Block::address));
+            new TreeSet<>(Comparator.comparing(Block::first).thenComparingLong(Block::logPosition));
     private ByteWriter buffer = new ByteWriter();
 
     /** The bytes that have been read since the last {@link #prefetchBlocks}. */
     private long readBytes;
 
     /** {@code first} is the lowest position of the rows, and {@code chunkBytes} their memory in a chunk. */
-    private record Block(Position first, long address, int length, int rowCount, long chunkBytes) {}
+    private record Block(Position first, long logPosition, int length, int rowCount, long chunkBytes) {}
 
     /** {@code columns} are vectors with the types of a chunk, which this instance then owns. */
-    PackedRows(StateLog log, Vector[] columns, int chunkCapacity) {
-        this.log = log;
+    PackedRows(StateSpace space, Vector[] columns, int chunkCapacity) {
+        this.space = space;
+        log = space.openLog("rows");
+        space.abandonAddresses();
         this.columns = columns;
         rows = new int[chunkCapacity];
     }
@@ -109,8 +114,13 @@ final class PackedRows {
             Block block = blocks.removeFirst();
             buffer.setLength(0);
             byte[] bytes = buffer.reserve(block.length() + Long.BYTES);
-            log.readBytes(block.address(), bytes, 0, block.length());
-            log.discardBytes(block.address(), block.length());
+            try {
+                Memory.readBytes(log.getAddress(block.logPosition()), bytes, 0, block.length());
+                log.discardEntry(block.logPosition(), block.length());
+                space.releaseAddresses();
+            } finally {
+                space.abandonAddresses();
+            }
             readBytes += block.length();
             ByteReader source = new ByteReader(new ByteSlice(bytes, 0, block.length()));
             for (int index = 0; index < columns.length; index++) {
@@ -132,7 +142,7 @@ final class PackedRows {
         readBytes = 0;
         for (Iterator<Block> next = blocks.iterator(); remainingBytes > 0 && next.hasNext(); ) {
             Block block = next.next();
-            log.prefetchBytes(block.address(), block.address() + block.length());
+            log.prefetchEntries(block.logPosition(), block.logPosition() + 1);
             remainingBytes -= block.length();
         }
     }
@@ -164,9 +174,12 @@ final class PackedRows {
             }
             VectorCodec.writeRows(buffer, column, count);
         }
-        long address = log.appendBytes(buffer.getArray(), 0, buffer.getLength());
+        long logPosition = log.appendEntry(buffer.getLength());
+        Memory.writeBytes(buffer.getArray(), 0, log.getAddress(logPosition), buffer.getLength());
         long chunkBytes = chunk.getByteCount() * count / chunk.getRowCount();
-        blocks.add(new Block(new Position(minTimeNanos, minSequence), address, buffer.getLength(), count, chunkBytes));
+        blocks.add(
+                new Block(new Position(minTimeNanos, minSequence), logPosition, buffer.getLength(), count, chunkBytes));
+        space.releaseAddresses();
     }
 
     private void trimBuffer() {
