@@ -56,10 +56,16 @@ public record HistoryEntry(
             entries.remove(toIncompletePurge());
         }
         entries.add(this);
-        List<HistoryEntry> peers =
-                entries.stream().filter(entry -> entry.action == action).toList();
-        if (peers.size() > MAX_COUNT_PER_ACTION) {
-            entries.remove(peers.getFirst());
+        int peerCount = 0;
+        int firstPeerIndex = 0;
+        for (int index = entries.size() - 1; index >= 0; index--) {
+            if (entries.get(index).action == action) {
+                peerCount++;
+                firstPeerIndex = index;
+            }
+        }
+        if (peerCount > MAX_COUNT_PER_ACTION) {
+            entries.remove(firstPeerIndex);
         }
         return Collections.unmodifiableList(entries);
     }

@@ -42,6 +42,14 @@ public final class StringDictionary {
         discardEntries();
     }
 
+    private StringDictionary(int byteCapacity) {
+        readOnly = false;
+        bytes = new ByteWriter(byteCapacity + Long.BYTES);
+        offsets = new int[9];
+        hashes = new long[0];
+        slots = new int[0];
+    }
+
     private StringDictionary(StringDictionary source) {
         readOnly = true;
         advanceSnapshot(source);
@@ -52,10 +60,7 @@ public final class StringDictionary {
      * codes, so no operator may see it.
      */
     public static StringDictionary createUnindexed(int byteCapacity) {
-        StringDictionary strings = new StringDictionary();
-        strings.bytes = new ByteWriter(byteCapacity + Long.BYTES);
-        strings.slots = new int[0];
-        return strings;
+        return new StringDictionary(byteCapacity);
     }
 
     /**

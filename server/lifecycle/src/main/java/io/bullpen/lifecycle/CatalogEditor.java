@@ -59,6 +59,8 @@ import java.util.stream.Stream;
  * {@link StatementQueue} orders them.
  */
 public final class CatalogEditor {
+    private static final int MAX_BATCH_DELAY_MILLIS = 2;
+
     private final ClusterControl control;
     private final LogService log;
     private final Namespace namespace;
@@ -351,13 +353,16 @@ public final class CatalogEditor {
             if (shared != null) {
                 return shared;
             }
-            EditBatch batch = new EditBatch(table);
+            EditBatch batch = new EditBatch(table, waiting);
             CompletableFuture<RowEdit> result = Objects.requireNonNull(batch.tryAddEdit(editor, user));
             batchesByTable.put(table, batch);
             batch.attachStatement(queue.submitStatement(
                     Set.of(table),
-                    queueEntry -> runWithTails(tails ->
-                            batch.runAttempt(createContext(control.getCatalog(), user, notices, queueEntry), tails))));
+                    queueEntry -> batch.awaitEdits(delayedExecutors.apply(MAX_BATCH_DELAY_MILLIS))
+                            .thenComposeAsync(
+                                    _ -> runWithTails(tails -> batch.runAttempt(
+                                            createContext(control.getCatalog(), user, notices, queueEntry), tails)),
+                                    executor)));
             return result;
         }
     }

@@ -53,8 +53,8 @@ public record ReferenceTable(
     }
 
     public List<Object> extractKey(List<@Nullable Object> row) {
-        return primaryKeyIndexes.stream()
-                .map(index -> Objects.requireNonNull(row.get(index)))
-                .toList();
+        List<Object> key = new ArrayList<>(primaryKeyIndexes.size());
+        primaryKeyIndexes.forEach(index -> key.add(Objects.requireNonNull(row.get(index))));
+        return key;
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.lifecycle.schema;
 
+import java.util.concurrent.Executor;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.HistoryEntry;
 import io.bullpen.catalog.ReferenceEntry;
@@ -27,9 +28,19 @@ public final class EditBatch {
 
     private final String table;
 
+    /** Completes when the batch has {@link #expectedCount} edits. */
+    private final CompletableFuture<Void> gathered = new CompletableFuture<>();
+
     // Guarded by this, as are the fields of the requests.
     private final Deque<Request> requests = new ArrayDeque<>();
     private boolean started;
+    private boolean answered;
+    private int addedCount;
+
+    /** The clients of the previous batch that are about to send their next edits, and those that have waited for it. */
+    private int expectedCount;
+
+    private @Nullable EditBatch predecessor;
     private Runnable cancelAction = () -> {};
 
     private final class Request extends CompletableFuture<RowEdit> {
@@ -55,8 +66,10 @@ public final class EditBatch {
             @Nullable RowEdit edit,
             @Nullable RuntimeException failure) {}
 
-    public EditBatch(String table) {
+    public EditBatch(String table, @Nullable EditBatch predecessor) {
         this.table = table;
+        this.predecessor = predecessor;
+        expectedCount = predecessor == null ? 0 : predecessor.getAddedCount();
     }
 
     /** Returns the result of the added edit, or null if the batch has started. Canceling it succeeds only if it will change nothing. */
@@ -66,7 +79,22 @@ public final class EditBatch {
             return null;
         }
         requests.add(new Request(editor, user));
+        expectedCount += predecessor != null && !predecessor.isAnswered() ? 1 : 0;
+        if (++addedCount >= expectedCount) {
+            gathered.complete(null);
+        }
         return requests.getLast();
+    }
+
+    /**
+     * Waits for the expected edits, until {@code timeout} runs its task. Otherwise clients that wait for each answer would form two
+     * groups that take turns, at half the rate.
+     */
+    public CompletableFuture<Void> awaitEdits(Executor timeout) {
+        if (!gathered.isDone()) {
+            timeout.execute(() -> gathered.complete(null));
+        }
+        return gathered;
     }
 
     /** Links the batch to {@code statement}, which runs {@link #runAttempt}. */
@@ -184,6 +212,7 @@ public final class EditBatch {
         synchronized (this) {
             outcomes.forEach(outcome -> requests.remove(outcome.request()));
             isFinished = requests.isEmpty();
+            answered = isFinished;
         }
         for (Outcome outcome : outcomes) {
             if (outcome.failure() == null) {
@@ -197,8 +226,17 @@ public final class EditBatch {
         }
     }
 
+    private synchronized int getAddedCount() {
+        return addedCount;
+    }
+
+    private synchronized boolean isAnswered() {
+        return answered;
+    }
+
     private synchronized List<Request> listRequests() {
         started = true;
+        predecessor = null;
         return new ArrayList<>(requests);
     }
 

@@ -87,7 +87,7 @@ record CopyLayout(List<Column> columns, List<Integer> fieldIndexes, int fieldCou
     /** Returns the text of each column. */
     List<@Nullable String> selectFields(List<@Nullable String> fields) {
         if (columns.size() > 1
-                && columns.stream().allMatch(column -> fields.stream().anyMatch(column.name()::equalsIgnoreCase))) {
+                && hasColumnNames(fields)) {
             throw new QueryException(
                     SqlState.BAD_COPY_FILE_FORMAT,
                     "the line holds the column names; keep them only as the first line, and use the option HEADER");
@@ -119,6 +119,19 @@ record CopyLayout(List<Column> columns, List<Integer> fieldIndexes, int fieldCou
             count--;
         }
         return count;
+    }
+
+    private boolean hasColumnNames(List<@Nullable String> fields) {
+        for (Column column : columns) {
+            boolean isNamed = false;
+            for (String field : fields) {
+                isNamed |= column.name().equalsIgnoreCase(field);
+            }
+            if (!isNamed) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private void checkFieldCount(List<@Nullable String> fields) {

@@ -1,5 +1,6 @@
 package io.bullpen.session.rows;
 
+import java.util.Arrays;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -36,7 +37,7 @@ final class CsvRecords implements CopyRecords {
             return null;
         }
         CSVRecord record = records.next();
-        List<@Nullable String> fields = new ArrayList<>(record.toList());
+        List<@Nullable String> fields = new ArrayList<>(Arrays.asList(record.values()));
         int start = (int) record.getCharacterPosition();
         if (singleTextColumn && fields.size() == 1 && isWhitespaceLine(start)) {
             throw new QueryException(
