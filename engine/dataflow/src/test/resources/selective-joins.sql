@@ -70,3 +70,19 @@ CREATE QUERY unbounded AS SELECT t.trade_id, q.trade_id AS other_id FROM trades 
 CREATE QUERY keyless AS SELECT t.trade_id, q.trade_id AS other_id FROM trades t JOIN others q
   ON q.trade_time BETWEEN t.trade_time - INTERVAL '5' SECOND AND t.trade_time + INTERVAL '5' SECOND
   WHERE q.price > t.price + 3.9 AND t.quantity < 1000;
+
+-- Equalities that a short join tests within a key, and that a long one adds to its keys.
+
+CREATE QUERY equal_sides AS SELECT t.trade_id, q.trade_id AS other_id, t.note, q.note AS other_note
+  FROM (SELECT *, venue || ' at ' || CAST(price AS VARCHAR) AS note FROM trades) t
+  JOIN (SELECT *, symbol || CAST(quantity AS VARCHAR) AS note FROM others) q
+  ON t.symbol = q.symbol AND q.trade_time BETWEEN t.trade_time - INTERVAL '1' SECOND AND t.trade_time + INTERVAL '1' SECOND
+  WHERE t.side = q.side AND q.venue = t.venue;
+
+CREATE QUERY equal_and_larger AS SELECT t.trade_id, q.trade_id AS other_id FROM trades t JOIN others q
+  ON t.symbol = q.symbol AND q.trade_time BETWEEN t.trade_time + INTERVAL '0.5' SECOND AND t.trade_time + INTERVAL '2' SECOND
+  WHERE t.quantity = q.quantity AND q.price > t.price AND q.side = 'B';
+
+CREATE QUERY equal_for_long AS SELECT t.trade_id, q.trade_id AS other_id FROM trades t JOIN others q
+  ON t.symbol = q.symbol AND q.trade_time BETWEEN t.trade_time - INTERVAL '5' SECOND AND t.trade_time
+  WHERE t.quantity = q.quantity;

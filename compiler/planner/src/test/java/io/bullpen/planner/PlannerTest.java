@@ -61,26 +61,31 @@ class PlannerTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            JOIN | WHERE q.price = t.price | 2
-            JOIN | JOIN symbols s ON s.symbol = t.symbol WHERE t.price = q.price AND q.venue = t.venue AND sector > 'A' | 3
-            JOIN | WHERE q.price = t.price OR q.venue = t.venue | 1
-            JOIN | WHERE q.price = t.price AND 1 / t.quantity > 0 | 1
-            JOIN | AND t.quantity / q.quantity > 0 WHERE q.price = t.price | 1
-            LEFT JOIN | WHERE q.price = t.price | 1
+            JOIN | 3 | WHERE q.price = t.price | 2 | 0
+            JOIN | 1 | WHERE q.price = t.price | 1 | 1
+            JOIN | 3 | JOIN symbols s ON s.symbol = t.symbol WHERE t.price = q.price AND q.venue = t.venue AND sector > 'A' | 3 | 0
+            JOIN | 1 | JOIN symbols s ON s.symbol = t.symbol WHERE t.price = q.price AND q.venue = t.venue AND sector > 'A' | 1 | 2
+            JOIN | 3 | WHERE q.price = t.price OR q.venue = t.venue | 1 | 0
+            JOIN | 3 | WHERE q.price = t.price AND 1 / t.quantity > 0 | 1 | 0
+            JOIN | 1 | AND t.quantity / q.quantity > 0 WHERE q.price = t.price | 1 | 0
+            LEFT JOIN | 3 | WHERE q.price = t.price | 1 | 0
             """)
-    void joinsOnTheEqualitiesOfWhereAndKeepsTheResultKey(String join, String rest, int keyCount) throws IOException {
+    void joinsOnTheEqualitiesOfWhereAndKeepsTheResultKey(
+            String join, int seconds, String rest, int keyCount, int testedCount) throws IOException {
         TestCatalog catalog = new TestCatalog("");
         List<StandingQuery> queries = catalog.createQueries("""
                 CREATE QUERY q AS SELECT t.trade_id FROM trades t %s trades q ON t.symbol = q.symbol
-                AND q.trade_time BETWEEN t.trade_time AND t.trade_time + INTERVAL '1' SECOND %s
-                """.formatted(join, rest), 0);
+                AND q.trade_time BETWEEN t.trade_time AND t.trade_time + INTERVAL '%d' SECOND %s
+                """.formatted(join, seconds, rest), 0);
 
         assertThat(catalog.buildPlan(queries).nodes())
                 .extracting(PhysicalNode::operator)
                 .satisfiesOnlyOnce(operator -> assertThat(operator)
-                        .isInstanceOfSatisfying(
-                                PhysicalOperator.Join.class,
-                                found -> assertThat(found.keys()).hasSize(keyCount)))
+                        .isInstanceOfSatisfying(PhysicalOperator.Join.class, found -> {
+                            assertThat(found.keys()).hasSize(keyCount);
+                            assertThat(Expressions.collectColumns(found.condition()))
+                                    .hasSize(2 * testedCount);
+                        }))
                 .satisfiesOnlyOnce(operator -> assertThat(operator)
                         .isInstanceOfSatisfying(
                                 PhysicalOperator.Output.class,

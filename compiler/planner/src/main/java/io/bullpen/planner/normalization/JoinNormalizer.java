@@ -14,6 +14,7 @@ import io.bullpen.plan.logical.StreamJoinNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Join;
 import io.bullpen.plan.physical.Routing;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,6 +37,12 @@ final class JoinNormalizer {
     /** The placement is permanent, so one input does not impose a routing that limits the other to fewer tasks. */
     private static final int MIN_IMPOSED_PARALLELISM = 16;
 
+    /**
+     * Up to this retention, an equality in WHERE is tested among the rows of a key, which the join indexes anew in each step. That
+     * needs no exchange of its own, and no key for each value.
+     */
+    private static final long MAX_TESTED_RETENTION_NANOS = Duration.ofSeconds(2).toNanos();
+
     private final StreamJoinNode join;
     private final JoinRange range;
     private final long startNanos;
@@ -46,6 +53,9 @@ final class JoinNormalizer {
     private final String name;
     private final List<Expression> keyColumns;
     private final List<Expression> resultKeys;
+
+    /** The left and the right operand of each equality that is a condition of the inner join, and not a key. */
+    private final List<List<Expression>> testedPairs;
 
     /** One input, and the columns that the join takes from it. */
     private final class Side {
@@ -147,11 +157,14 @@ final class JoinNormalizer {
         // These narrow the join, but are no part of the result key.
         List<List<Expression>> filterPairs =
                 join.outer() || range.asOf() ? List.of() : laterFilters.listEqualities(leftRows, rightRows);
-        List<List<Expression>> sortedPairs = Stream.concat(
-                        keyPairs.stream(), filterPairs.stream().map(resolver))
-                .distinct()
-                .sorted(Comparator.comparing(pair -> Digest.createName("", pair)))
+        List<List<Expression>> sortedFilterPairs =
+                sortPairs(filterPairs.stream().map(resolver));
+        boolean testsEqualities = !keyPairs.isEmpty() && range.getRetentionNanos() <= MAX_TESTED_RETENTION_NANOS;
+        testedPairs = sortedFilterPairs.stream()
+                .filter(pair -> testsEqualities && !keyPairs.contains(pair))
                 .toList();
+        List<List<Expression>> sortedPairs = sortPairs(
+                Stream.concat(keyPairs.stream(), testsEqualities ? Stream.empty() : sortedFilterPairs.stream()));
         left = new Side(0, leftRows, sortedPairs);
         right = new Side(1, rightRows, sortedPairs);
         String rowsName = Digest.createName("rows", left.describeRows(), right.describeRows());
@@ -183,6 +196,14 @@ final class JoinNormalizer {
                     Stream.concat(listStartChecks(Join.RIGHT_TIME).stream(), Stream.of(condition))
                             .toList());
         }
+        if (!testedPairs.isEmpty()) {
+            condition = Expressions.combineConjuncts(testedPairs.stream()
+                    .map(pair -> buildPredicate(
+                            ScalarFunction.EQUAL,
+                            left.translateExpression(pair.getFirst()),
+                            right.translateExpression(pair.getLast())))
+                    .toList());
+        }
         String stateName = Digest.createName("join", name, condition);
         var operator = new Join(
                 List.of(left.columns, right.columns),
@@ -211,6 +232,12 @@ final class JoinNormalizer {
                 provided,
                 tieBreakers,
                 resultKeys);
+    }
+
+    private static List<List<Expression>> sortPairs(Stream<List<Expression>> pairs) {
+        return pairs.distinct()
+                .sorted(Comparator.comparing(pair -> Digest.createName("", pair)))
+                .toList();
     }
 
     private boolean storesLeftRows() {

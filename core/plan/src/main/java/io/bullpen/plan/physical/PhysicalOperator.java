@@ -297,6 +297,7 @@ public sealed interface PhysicalOperator {
      * {@link MergeOrder} of {@code keys} in both inputs, and emits each key's results together and in order.
      *
      * @param keys the columns that both inputs supply
+     * @param condition for an inner join, only equalities between the inputs that cannot fail
      * @param demands unless it is empty, a result may be omitted if each of these is FALSE or NULL for it
      */
     record Join(

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,20 +45,47 @@ class JoinLimitTest {
         assertThatNoException().isThrownBy(() -> runSelfJoin(condition));
     }
 
+    /** The one key has several times the pairs after which the join yields, and no summary can exclude any. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "LEFT"})
+    void continuesAKeyAfterYielding(String joinType) throws IOException {
+        int rowCount = 2000;
+        long expectedCount = LongStream.range(0, (long) rowCount * rowCount)
+                .filter(pair -> (pair / rowCount + 3 * (pair % rowCount)) % 7 == 0)
+                .count();
+
+        assertThat(runSelfJoin(joinType, "AND MOD(l.trade_id + 3 * r.trade_id, 7) = 0", rowCount))
+                .isEqualTo(expectedCount);
+    }
+
     /** Runs one step in which 400 million pairs are within the interval. */
     private static void runSelfJoin(String condition) throws IOException {
+        runSelfJoin("", "WHERE " + condition, 20_000);
+    }
+
+    /** Returns the number of results of one step in which all pairs are within the interval. */
+    private static long runSelfJoin(String joinType, String suffix, int rowCount) throws IOException {
         Random random = new Random(1);
         GraphWorkload workload =
-                new TradeWorkloads(random).createWorkload(TradeWorkloads.DIRECTORY.resolve("basic.sql"), 20_000);
-        LogicalPlan plan = QueryTranslator.translateQuery(SqlText.of("""
-                SELECT 1 FROM trades l JOIN trades r
-                ON r.trade_time BETWEEN l.trade_time - INTERVAL '1' HOUR AND l.trade_time + INTERVAL '1' HOUR WHERE %s
-                """.formatted(condition)), workload.listTables());
+                new TradeWorkloads(random).createWorkload(TradeWorkloads.DIRECTORY.resolve("basic.sql"), rowCount);
+        LogicalPlan plan =
+                QueryTranslator.translateQuery(SqlText.of("""
+                SELECT 1 FROM trades l %s JOIN trades r
+                ON r.trade_time BETWEEN l.trade_time - INTERVAL '1' HOUR AND l.trade_time + INTERVAL '1' HOUR %s
+                """.formatted(joinType, suffix)), workload.listTables());
         var query = new StandingQuery(7, "pairs", plan, Long.MIN_VALUE, Strategy.KEY, DataFormat.AVRO, 1);
         TaskGraph graph = OperatorGraph.create(Planner.buildPlan(workload.stream(), List.of(query)), Map.of(), 0, 1);
         BoxedSource source = BoxedSource.createWithRows(workload, random);
         Step step = new Step(Position.BEGINNING, Position.atTime(Long.MAX_VALUE), false);
 
-        graph.runStage(1, step, graph.runSourceStage(step, source).messages());
+        TaskGraph.StageOutput output = graph.runSourceStage(step, source);
+        long resultCount = 0;
+        for (int stage = 1; stage < graph.getStageCount(); stage++) {
+            output = graph.runStage(stage, step, output.messages());
+            resultCount += output.takeChunks().stream()
+                    .mapToLong(chunk -> chunk.rowCount())
+                    .sum();
+        }
+        return resultCount;
     }
 }

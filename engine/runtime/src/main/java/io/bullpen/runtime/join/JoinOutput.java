@@ -1,7 +1,5 @@
 package io.bullpen.runtime.join;
 
-import static io.bullpen.runtime.join.RowStore.NONE;
-
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SaturatingMath;
 import io.bullpen.data.SqlState;
@@ -17,20 +15,28 @@ import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.state.KeyTable;
+import io.bullpen.state.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the results of a join as pairs of stored rows, and emits them in batches. A column is copied when it is read. */
+/** Collects the results of a join as the addresses of their rows, and emits them in batches. A column is copied when it is read. */
 final class JoinOutput {
-    /** A step cannot be interrupted, so more pairs would stall the other queries of the task. */
+    /** The right row of a left row without a match. It can be read like any other. */
+    static final long NO_ROW = Memory.ZEROS;
+
+    /** The other queries of a dataflow commit a step only when its joins have finished it, so more pairs would stall them. */
     private static final long MAX_STEP_PAIRS = 1 << 28;
 
+    /** After this many pairs, which take some milliseconds, the operator lets other work use its thread. */
+    private static final long MAX_PART_PAIRS = 1 << 19;
+
     private final Join plan;
-    private final KeyTable keyTable;
-    private final RowStore left;
-    private final RowStore right;
+    private final Supplier<KeyTable> keyTable;
+    private final JoinInput left;
+    private final JoinInput right;
     private final BatchConsumer downstream;
     private final BatchLimit batchLimit;
 
@@ -38,16 +44,22 @@ final class JoinOutput {
     private final @Nullable ExpressionScope conditionScope;
 
     private int[] keyIds = {};
-    private int[] leftRows = {};
-    private int[] rightRows = {};
-    private int[] readableRows = {};
+    private long[] leftRows = {};
+    private long[] rightRows = {};
     private int count;
     private long stepPairCount;
+    private long partPairCount;
 
     /** Whether a pair of the current left row has been kept. That row may span batches. */
     private boolean matched;
 
-    JoinOutput(Join plan, KeyTable keyTable, RowStore left, RowStore right, BufferPool pool, BatchConsumer downstream) {
+    JoinOutput(
+            Join plan,
+            Supplier<KeyTable> keyTable,
+            JoinInput left,
+            JoinInput right,
+            BufferPool pool,
+            BatchConsumer downstream) {
         this.plan = plan;
         this.keyTable = keyTable;
         this.left = left;
@@ -64,21 +76,30 @@ final class JoinOutput {
     }
 
     ColumnReader bindColumn(ColumnReference column) {
-        Vector result = new Vector(column.type());
-        Consumer<Vector> writer = createWriter(column);
-        return () -> {
-            writer.accept(result);
-            return result;
-        };
+        int keyIndex = plan.keys().indexOf(column);
+        if (keyIndex >= 0) {
+            return bindWriter(column, result -> keyTable.get().gatherColumn(keyIndex, keyIds, count, result));
+        }
+        if (column.equals(PhysicalOperator.TIME)) {
+            return bindWriter(column, this::writeTimes);
+        }
+        if (column.equals(Join.AGE)) {
+            return bindWriter(column, this::writeAges);
+        }
+        if (column.equals(Join.LEFT_TIME) || left.getColumns().contains(column)) {
+            ColumnReference stored = column.equals(Join.LEFT_TIME) ? PhysicalOperator.TIME : column;
+            return left.getFormat().bindColumn(stored, () -> leftRows, () -> count);
+        }
+        if (column.equals(PhysicalOperator.SEQUENCE)) {
+            return bindWriter(column, result -> result.fillRows(count, -1));
+        }
+        ColumnReference stored = column.equals(Join.RIGHT_TIME) ? PhysicalOperator.TIME : column;
+        ColumnReader values = right.getFormat().bindColumn(stored, () -> rightRows, () -> count);
+        return () -> markUnmatchedRows(values.read());
     }
 
-    void addPair(int keyId, int leftRow, int rightRow) {
-        if (count == keyIds.length) {
-            keyIds = IntArrays.grow(keyIds, count + 1);
-            leftRows = Arrays.copyOf(leftRows, keyIds.length);
-            rightRows = Arrays.copyOf(rightRows, keyIds.length);
-            readableRows = new int[keyIds.length];
-        }
+    void addPair(int keyId, long leftRow, long rightRow) {
+        reservePairs(count + 1);
         keyIds[count] = keyId;
         leftRows[count] = leftRow;
         rightRows[count++] = rightRow;
@@ -87,16 +108,33 @@ final class JoinOutput {
         }
     }
 
+    /** Pairs {@code leftRow} with the first {@code matchCount} of {@code matches}. */
+    void addPairs(int keyId, long leftRow, long[] matches, int matchCount) {
+        for (int start = 0; start < matchCount; ) {
+            int length = Math.min(matchCount - start, Math.max(1, batchLimit.getMaxRowCount() - count));
+            reservePairs(count + length);
+            Arrays.fill(keyIds, count, count + length, keyId);
+            Arrays.fill(leftRows, count, count + length, leftRow);
+            System.arraycopy(matches, start, rightRows, count, length);
+            count += length;
+            start += length;
+            if (count >= batchLimit.getMaxRowCount()) {
+                emitBatch();
+            }
+        }
+    }
+
     /** Follows the pairs of {@code leftRow} in an outer join, and adds the row with NULLs unless one of them is kept. */
-    void finishLeftRow(int keyId, int leftRow, boolean hasPairs) {
+    void finishLeftRow(int keyId, long leftRow, boolean hasPairs) {
         if (!hasPairs || conditionScope != null) {
-            addPair(keyId, leftRow, NONE);
+            addPair(keyId, leftRow, NO_ROW);
         }
     }
 
     /** Counts pairs against the limit of a step. Those that were only tested take time too. */
     void countPairs(int pairCount) {
         stepPairCount += pairCount;
+        partPairCount += pairCount;
         if (stepPairCount > MAX_STEP_PAIRS) {
             throw new QueryException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -105,9 +143,23 @@ final class JoinOutput {
         }
     }
 
-    void finishStep() {
+    boolean isYieldDue() {
+        return partPairCount > MAX_PART_PAIRS;
+    }
+
+    /** Emits the collected pairs, before their addresses are released. */
+    void finishPart(boolean endsStep) {
         emitBatch();
-        stepPairCount = 0;
+        partPairCount = 0;
+        stepPairCount = endsStep ? 0 : stepPairCount;
+    }
+
+    private void reservePairs(int pairCount) {
+        if (pairCount > keyIds.length) {
+            keyIds = IntArrays.grow(keyIds, pairCount);
+            leftRows = Arrays.copyOf(leftRows, keyIds.length);
+            rightRows = Arrays.copyOf(rightRows, keyIds.length);
+        }
     }
 
     private void emitBatch() {
@@ -126,69 +178,51 @@ final class JoinOutput {
         for (int i = 0; i < count; i++) {
             byte mark = conditions.getMark(i);
             boolean satisfied = mark == Vector.PRESENT ? conditions.getWords()[i] != 0 : mark != Vector.NULL;
-            if (rightRows[i] == NONE ? !matched : satisfied) {
+            if (rightRows[i] == NO_ROW ? !matched : satisfied) {
                 keyIds[keptCount] = keyIds[i];
                 leftRows[keptCount] = leftRows[i];
-                matched = rightRows[i] != NONE;
+                matched = rightRows[i] != NO_ROW;
                 rightRows[keptCount++] = rightRows[i];
-            } else if (rightRows[i] == NONE) {
+            } else if (rightRows[i] == NO_ROW) {
                 matched = false;
             }
         }
         count = keptCount;
     }
 
-    private Consumer<Vector> createWriter(ColumnReference column) {
-        int keyIndex = plan.keys().indexOf(column);
-        if (keyIndex >= 0) {
-            return result -> result.gather(keyTable.getColumn(keyIndex), keyIds, count);
-        }
-        if (column.equals(PhysicalOperator.TIME)) {
-            return this::writeTimes;
-        }
-        if (column.equals(Join.AGE)) {
-            return this::writeAges;
-        }
-        if (column.equals(Join.LEFT_TIME) || left.getColumns().contains(column)) {
-            Vector stored = left.getVector(column.equals(Join.LEFT_TIME) ? PhysicalOperator.TIME : column);
-            return result -> result.gather(stored, leftRows, count);
-        }
-        if (column.equals(PhysicalOperator.SEQUENCE)) {
-            return result -> result.fillRows(count, -1);
-        }
-        Vector stored = right.getVector(column.equals(Join.RIGHT_TIME) ? PhysicalOperator.TIME : column);
-        return result -> gatherRightRows(stored, result);
+    private static ColumnReader bindWriter(ColumnReference column, Consumer<Vector> writer) {
+        Vector result = new Vector(column.type());
+        return () -> {
+            writer.accept(result);
+            return result;
+        };
     }
 
-    private void gatherRightRows(Vector stored, Vector result) {
-        int signBits = 0;
-        for (int i = 0; i < count; i++) {
-            readableRows[i] = Math.max(rightRows[i], 0);
-            signBits |= rightRows[i];
-        }
-        result.gather(stored, readableRows, count);
-        for (int i = 0; signBits < 0 && i < count; i++) {
-            if (rightRows[i] == NONE) {
-                result.setMark(i, Vector.NULL);
+    private Vector markUnmatchedRows(Vector column) {
+        for (int i = 0; plan.outer() && i < count; i++) {
+            if (rightRows[i] == NO_ROW) {
+                column.setMark(i, Vector.NULL);
             }
         }
+        return column;
     }
 
     private void writeTimes(Vector result) {
         result.reset(count);
         long delayNanos = plan.range().getDelayNanos();
         for (int i = 0; i < count; i++) {
-            long leftNanos = left.getTime(leftRows[i]);
+            long leftNanos = RowFormat.getTime(leftRows[i]);
             result.getWords()[i] =
-                    plan.outer() ? leftNanos + delayNanos : Math.max(leftNanos, right.getTime(rightRows[i]));
+                    plan.outer() ? leftNanos + delayNanos : Math.max(leftNanos, RowFormat.getTime(rightRows[i]));
         }
     }
 
     private void writeAges(Vector result) {
-        gatherRightRows(right.getVector(PhysicalOperator.TIME), result);
-        long[] words = result.getWords();
+        result.reset(count);
         for (int i = 0; i < count; i++) {
-            words[i] = SaturatingMath.addSaturated(left.getTime(leftRows[i]), -words[i]);
+            result.getWords()[i] =
+                    SaturatingMath.addSaturated(RowFormat.getTime(leftRows[i]), -RowFormat.getTime(rightRows[i]));
         }
+        markUnmatchedRows(result);
     }
 }

@@ -39,7 +39,7 @@ final class PairDemands {
 
     private final List<Side> sides;
     private final Inequality[][] inequalities;
-    private final boolean excludesPairs;
+    private final List<Expression> equalities = new ArrayList<>();
 
     /**
      * A number of a row, or its negation. An error counts as infinite, so that the pair reaches the filter that reports it.
@@ -48,8 +48,18 @@ final class PairDemands {
      */
     record Measure(Expression value, boolean negated, boolean acceptsNull) {}
 
-    /** What the rows of one input are summarized by. A mask has the bits of all predicates that are TRUE or an error. */
-    record Side(Set<ColumnReference> columns, Map<Expression, Long> bitsByPredicate, List<Measure> measures) {
+    /** What the rows of one input are summarized by. A mask has the bits of all predicates that are TRUE or an error. The
+     * {@code equatedValues} must equal those of the other input in every pair, and a row's fingerprint is their hash. */
+    record Side(
+            Set<ColumnReference> columns,
+            Map<Expression, Long> bitsByPredicate,
+            List<Measure> measures,
+            List<Expression> equatedValues) {
+        /** Returns false if all rows have the same mask and no measure. */
+        boolean isSelective() {
+            return !measures.isEmpty() || !Set.of(TRUE).equals(bitsByPredicate.keySet());
+        }
+
         boolean determinesValue(Expression expression) {
             return columns.containsAll(Expressions.collectColumns(expression));
         }
@@ -77,8 +87,12 @@ final class PairDemands {
                 .map(columns -> new Side(
                         columns.stream().map(NamedExpression::toReference).collect(Collectors.toSet()),
                         new LinkedHashMap<>(),
+                        new ArrayList<>(),
                         new ArrayList<>()))
                 .toList();
+        if (!plan.outer()) {
+            Expressions.splitConjuncts(plan.condition()).forEach(this::addEquality);
+        }
         // A left row of an outer join that fails the condition still has a result, so that must not clear its mask.
         List<Demand> matches = parsePredicate(plan.condition(), /* acceptsNull= */ true).stream()
                 .map(demand -> new Demand(
@@ -91,7 +105,7 @@ final class PairDemands {
                 .flatMap(demand -> intersectAlternatives(parsePredicate(demand, false), matches).stream())
                 .distinct()
                 .toList();
-        excludesPairs = !demands.contains(Demand.ALL);
+        demands = demands.contains(Demand.ALL) ? List.of(Demand.ALL) : demands;
         inequalities = new Inequality[demands.size()][];
         for (int index = 0; index < demands.size(); index++) {
             addDemand(index, demands.get(index));
@@ -123,9 +137,16 @@ final class PairDemands {
         return false;
     }
 
-    /** Returns false if every pair meets a demand. */
-    boolean excludesPairs() {
-        return excludesPairs;
+    private void addEquality(Expression conjunct) {
+        if (conjunct instanceof Call call && call.function() == ScalarFunction.EQUAL) {
+            List<Expression> operands = isOrdered(call.arguments())
+                    ? call.arguments()
+                    : call.arguments().reversed();
+            sides.getFirst().equatedValues.add(operands.getFirst());
+            sides.getLast().equatedValues.add(operands.getLast());
+            equalities.add(conjunct);
+            equalities.add(new Call(call.function(), call.arguments().reversed(), call.type()));
+        }
     }
 
     private boolean meetsDemand(int bit, double[] left, int leftIndex, double[] right, int rightIndex) {
@@ -194,7 +215,7 @@ final class PairDemands {
 
     /** Returns alternatives of which a pair meets one if {@code predicate} is TRUE, an error or, if {@code acceptsNull}, NULL. */
     private List<Demand> parsePredicate(Expression predicate, boolean acceptsNull) {
-        if (predicate.equals(TRUE)) {
+        if (predicate.equals(TRUE) || equalities.contains(predicate)) {
             return List.of(Demand.ALL);
         }
         if (isOneSided(predicate)) {

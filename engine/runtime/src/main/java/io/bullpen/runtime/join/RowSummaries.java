@@ -1,146 +1,202 @@
 package io.bullpen.runtime.join;
 
+import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Decimals;
+import io.bullpen.data.Hashing;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
-import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.plan.expression.Expression;
+import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.expression.ExpressionScope;
-import io.bullpen.runtime.state.KeyTable;
-import it.unimi.dsi.fastutil.doubles.DoubleArrays;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import io.bullpen.state.Memory;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
 
-/** The summary of each row of a {@link RowStore}, as {@link PairDemands} defines it. It is computed again after a restore. */
+/**
+ * Computes what {@link PairDemands} needs to know of the rows of one input, and stores it with them. A part that would be equal in
+ * all rows is omitted.
+ *
+ * <pre>
+ * row:   | mask | measures | fingerprint |
+ * chunk: | union of the masks | maximum of each measure |
+ * </pre>
+ */
 final class RowSummaries {
     private final PairDemands.Side side;
     private final ExpressionScope scope;
     private final List<ColumnReader> predicates;
     private final long[] predicateBits;
+    private final long allBits;
     private final List<ColumnReader> measureColumns;
-    private long[] masks = {};
-    private double[] measures = {};
+    private final BoundColumns equatedColumns;
 
-    // These three describe the batch of the scope.
-    private int[] batchRows = {};
-    private int[] batchKeyIds = {};
-    private int firstBatchRow;
+    /** The fingerprint of a row with a NULL in an equality, which differs between the inputs. */
+    private final long nullFingerprint;
 
-    RowSummaries(PairDemands.Side side, RowStore store, List<Expression> keys, KeyTable keyTable, BufferPool pool) {
-        this.side = side;
-        scope = new ExpressionScope(column -> bindColumn((ColumnReference) column, store, keys, keyTable), pool);
-        predicates = side.bitsByPredicate().keySet().stream().map(scope::bind).toList();
+    private final boolean selective;
+    private final boolean summarizesChunks;
+
+    /** The summary words of the current batch, by their index in a row. */
+    private final long[][] words;
+
+    /** {@code input} resolves the columns of the batches. {@code searched} is true if rows of the other input look for matches here. */
+    RowSummaries(PairDemands demands, int inputIndex, boolean searched, InputBinder input, BufferPool pool) {
+        side = demands.getSide(inputIndex);
+        selective = side.isSelective();
+        summarizesChunks = selective && searched && side.equatedValues().isEmpty();
+        nullFingerprint = inputIndex;
+        scope = new ExpressionScope(input, pool);
+        predicates = side.bitsByPredicate().keySet().stream()
+                .filter(_ -> selective)
+                .map(scope::bind)
+                .toList();
         predicateBits = side.bitsByPredicate().values().stream()
                 .mapToLong(Long::longValue)
                 .toArray();
+        allBits = Arrays.stream(predicateBits).reduce(0, (first, second) -> first | second);
         measureColumns = side.measures().stream()
                 .map(measure -> scope.bind(measure.value()))
                 .toList();
-        scope.addConsumer(this::summarizeBatch);
+        equatedColumns = new BoundColumns(side.equatedValues(), scope);
+        words = new long[countRowWords()][0];
+        scope.addConsumer(this::computeWords);
+    }
+
+    int countRowWords() {
+        return (selective ? 1 + getMeasureCount() : 0) + (hasFingerprints() ? 1 : 0);
+    }
+
+    int countChunkWords() {
+        return summarizesChunks ? 1 + getMeasureCount() : 0;
+    }
+
+    /** Returns a number that differs if stored summaries have another meaning. */
+    long computeId() {
+        byte[] text = ByteSlice.ofUtf8(
+                        List.of(selective ? side.bitsByPredicate() : "", side.measures(), side.equatedValues())
+                                .toString())
+                .array();
+        return Hashing.hashBytes(text, 0, text.length);
     }
 
     int getMeasureCount() {
         return measureColumns.size();
     }
 
-    long getMask(int row) {
-        return masks[row];
+    boolean isSelective() {
+        return selective;
     }
 
-    /** Returns the measures of all rows, one row after another. */
-    double[] getMeasures() {
-        return measures;
+    boolean hasFingerprints() {
+        return !side.equatedValues().isEmpty();
     }
 
-    /** Summarizes the {@code count} rows from {@code firstRow}, which have {@code keyIds}. */
-    void appendRows(int firstRow, int[] keyIds, int count) {
-        int maxBatchRows = scope.getPool().getBatchLimit().getMaxRowCount();
-        masks = LongArrays.grow(masks, firstRow + count);
-        measures = DoubleArrays.grow(measures, Math.multiplyExact(firstRow + count, getMeasureCount()));
-        for (int first = 0; first < count; first += maxBatchRows) {
-            int batchCount = Math.min(maxBatchRows, count - first);
-            firstBatchRow = firstRow + first;
-            batchRows = IntArrays.grow(batchRows, batchCount, 0);
-            batchKeyIds = IntArrays.grow(batchKeyIds, batchCount, 0);
-            for (int i = 0; i < batchCount; i++) {
-                batchRows[i] = firstBatchRow + i;
-                // A row without a key is in no list, so any key will do.
-                batchKeyIds[i] = Math.max(keyIds[first + i], 0);
+    /** Returns the mask of the summary at {@code address}. */
+    long getMask(long address) {
+        return selective ? Memory.getLong(address) : allBits;
+    }
+
+    void readMeasures(long address, double[] target, int index) {
+        for (int measure = 0; measure < getMeasureCount(); measure++) {
+            target[index + measure] = Double.longBitsToDouble(Memory.getLong(address + (1L + measure) * Long.BYTES));
+        }
+    }
+
+    long getFingerprint(long address) {
+        return Memory.getLong(address + (words.length - 1L) * Long.BYTES);
+    }
+
+    long getHeapBytes() {
+        return words.length == 0 ? 0 : (long) words.length * words[0].length * Long.BYTES;
+    }
+
+    /** Summarizes the {@code count} rows of the input's current batch. */
+    void evaluateBatch(int count) {
+        if (words.length > 0) {
+            scope.acceptBatch(count);
+        }
+    }
+
+    /** Writes the summaries of the batch to {@code offset} in the rows at {@code addresses}. */
+    void writeRows(long[] addresses, int count, int offset) {
+        for (int index = 0; index < words.length; index++) {
+            RowFormat.scatterWords(words[index], count, addresses, offset + index * Long.BYTES);
+        }
+    }
+
+    /** Writes the summary of the rows of the batch from {@code start} to {@code end}. */
+    void writeChunk(int start, int end, long address) {
+        long mask = 0;
+        for (int row = start; row < end; row++) {
+            mask |= words[0][row];
+        }
+        Memory.putLong(address, mask);
+        for (int index = 1; index <= getMeasureCount(); index++) {
+            double max = Double.NEGATIVE_INFINITY;
+            for (int row = start; row < end; row++) {
+                double value = Double.longBitsToDouble(words[index][row]);
+                max = words[0][row] != 0 && value > max ? value : max;
             }
-            scope.acceptBatch(batchCount);
+            Memory.putLong(address + (long) index * Long.BYTES, Double.doubleToRawLongBits(max));
         }
     }
 
-    /** Keeps the first {@code count} of {@code rows}, which get the numbers from 0. */
-    void retainRows(int[] rows, int count) {
-        int measureCount = getMeasureCount();
-        long[] retainedMasks = new long[masks.length];
-        double[] retainedMeasures = new double[measures.length];
-        for (int i = 0; i < count; i++) {
-            retainedMasks[i] = masks[rows[i]];
-            for (int measure = 0; measure < measureCount; measure++) {
-                retainedMeasures[i * measureCount + measure] = measures[rows[i] * measureCount + measure];
+    private void computeWords(int count) {
+        Arrays.setAll(words, index -> LongArrays.grow(words[index], count, 0));
+        if (selective) {
+            Arrays.fill(words[0], 0, count, 0);
+            for (int index = 0; index < predicateBits.length; index++) {
+                addBits(predicates.get(index).read(), predicateBits[index], count);
+            }
+            for (int index = 0; index < getMeasureCount(); index++) {
+                computeMeasures(measureColumns.get(index).read(), index, count);
             }
         }
-        masks = retainedMasks;
-        measures = retainedMeasures;
-    }
-
-    long getRetainedBytes() {
-        return ((long) masks.length + measures.length + batchRows.length) * Long.BYTES;
-    }
-
-    private ColumnReader bindColumn(ColumnReference column, RowStore store, List<Expression> keys, KeyTable keyTable) {
-        Vector result = new Vector(column.type());
-        int keyIndex = keys.indexOf(column);
-        return () -> {
-            result.gather(
-                    keyIndex >= 0 ? keyTable.getColumn(keyIndex) : store.getVector(column),
-                    keyIndex >= 0 ? batchKeyIds : batchRows,
-                    scope.getRowCount());
-            return result;
-        };
-    }
-
-    private void summarizeBatch(int count) {
-        Arrays.fill(masks, firstBatchRow, firstBatchRow + count, 0);
-        for (int index = 0; index < predicateBits.length; index++) {
-            addBits(predicates.get(index).read(), predicateBits[index], count);
-        }
-        for (int index = 0; index < getMeasureCount(); index++) {
-            storeMeasures(measureColumns.get(index).read(), index, count);
+        if (hasFingerprints()) {
+            computeFingerprints(equatedColumns.readVectors(), count, words[words.length - 1]);
         }
     }
 
     private void addBits(Vector conditions, long bits, int count) {
-        long[] words = conditions.getWords();
+        long[] values = conditions.getWords();
+        long[] masks = words[0];
         for (int i = 0; i < count; i++) {
             byte mark = conditions.getMark(i);
-            masks[firstBatchRow + i] |= mark == Vector.PRESENT ? bits & -words[i] : mark == Vector.NULL ? 0 : bits;
+            masks[i] |= mark == Vector.PRESENT ? bits & -values[i] : mark == Vector.NULL ? 0 : bits;
         }
     }
 
-    private void storeMeasures(Vector values, int index, int count) {
+    private void computeMeasures(Vector values, int index, int count) {
         PairDemands.Measure measure = side.measures().get(index);
         boolean isDouble = values.getType().kind() == TypeKind.DOUBLE;
         double unit = (measure.negated() ? -1 : 1)
                 / (isDouble ? 1 : Decimals.toDoublePowerOfTen(values.getType().scale()));
-        long[] words = values.getWords();
+        long[] source = values.getWords();
+        long[] target = words[1 + index];
         for (int i = 0; i < count; i++) {
             double value = unit
                     * (isDouble
-                            ? Double.longBitsToDouble(words[i])
-                            : Decimals.estimateUnscaled(values.getHighWord(i), words[i]));
+                            ? Double.longBitsToDouble(source[i])
+                            : Decimals.estimateUnscaled(values.getHighWord(i), source[i]));
             byte mark = values.getMark(i);
-            measures[(firstBatchRow + i) * getMeasureCount() + index] = mark == Vector.PRESENT
-                    ? value + Math.abs(value) * PairDemands.RELATIVE_MARGIN
-                    : mark == Vector.NULL && !measure.acceptsNull()
-                            ? Double.NEGATIVE_INFINITY
-                            : Double.POSITIVE_INFINITY;
+            target[i] = Double.doubleToRawLongBits(
+                    mark == Vector.PRESENT
+                            ? value + Math.abs(value) * PairDemands.RELATIVE_MARGIN
+                            : mark == Vector.NULL && !measure.acceptsNull()
+                                    ? Double.NEGATIVE_INFINITY
+                                    : Double.POSITIVE_INFINITY);
+        }
+    }
+
+    private void computeFingerprints(Vector[] values, int count, long[] fingerprints) {
+        Hashing.hashRows(values, count, fingerprints);
+        for (Vector value : values) {
+            for (int i = 0; value.hasMarks() && i < count; i++) {
+                fingerprints[i] = value.getMark(i) == Vector.PRESENT ? fingerprints[i] : nullFingerprint;
+            }
         }
     }
 }

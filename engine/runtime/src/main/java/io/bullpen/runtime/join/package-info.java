@@ -1,2 +1,9 @@
-/** Joins of two streams. A window join is an interval join of rows with equal times. */
+/**
+ * Joins of two streams: interval, ASOF and window joins.
+ *
+ * <pre>
+ * batch --> runs of equal keys --> RowLog: chunks of RowFormat rows, chained per key --> expired rows of ASOF: LastRows
+ * end of step: due keys --> KeyRows of both inputs --> RowMatcher --> pairs of addresses --> JoinOutput
+ * </pre>
+ */
 package io.bullpen.runtime.join;

@@ -1,6 +1,5 @@
 package io.bullpen.lifecycle.schema;
 
-import java.util.concurrent.Executor;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.HistoryEntry;
 import io.bullpen.catalog.ReferenceEntry;
@@ -16,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

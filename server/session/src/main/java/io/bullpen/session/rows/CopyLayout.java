@@ -86,8 +86,7 @@ record CopyLayout(List<Column> columns, List<Integer> fieldIndexes, int fieldCou
 
     /** Returns the text of each column. */
     List<@Nullable String> selectFields(List<@Nullable String> fields) {
-        if (columns.size() > 1
-                && hasColumnNames(fields)) {
+        if (columns.size() > 1 && hasColumnNames(fields)) {
             throw new QueryException(
                     SqlState.BAD_COPY_FILE_FORMAT,
                     "the line holds the column names; keep them only as the first line, and use the option HEADER");

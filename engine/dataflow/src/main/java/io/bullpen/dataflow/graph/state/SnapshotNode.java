@@ -11,7 +11,6 @@ import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.KeyFilter;
 import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
-import io.bullpen.runtime.join.JoinOperator;
 import io.bullpen.state.StateLog;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,15 +73,9 @@ public final class SnapshotNode extends ManagedOperator<StatefulOperator> implem
         coldKeys = new ColdKeys(memory.getPages());
     }
 
+    @SuppressWarnings({"UnusedVariable", "DoNotCallSuggester"})
     private static StatefulOperator createOperator(PhysicalOperator.Stateful plan, OperatorLinks links) {
-        return switch (plan) {
-            case PhysicalOperator.WindowMerge _, PhysicalOperator.WholeKey _ ->
-                throw new IllegalArgumentException(plan + " keeps its state in pages");
-
-            case PhysicalOperator.Join join -> new JoinOperator(join, links, links);
-
-            case PhysicalOperator.Over _ -> throw new IllegalArgumentException("OVER has the node of its group");
-        };
+        throw new IllegalArgumentException(plan + " keeps its state in pages");
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.bullpen.runtime.KeyFilter;
 import io.bullpen.runtime.KeyedOperator;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.join.JoinOperator;
 import io.bullpen.runtime.keyed.WholeKeyOperator;
 import io.bullpen.runtime.window.WindowMergeOperator;
 import java.util.Objects;
@@ -45,7 +46,7 @@ public sealed interface StatefulNode extends Operator permits KeyedNode, Snapsho
 
             case PhysicalOperator.WholeKey keyed -> WholeKeyOperator.create(keyed, links, links);
 
-            case PhysicalOperator.Join _ -> null;
+            case PhysicalOperator.Join join -> new JoinOperator(join, links, links);
 
             case PhysicalOperator.Over _ -> throw new IllegalArgumentException("OVER has the node of its group");
         };
