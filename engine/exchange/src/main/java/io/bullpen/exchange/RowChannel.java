@@ -6,7 +6,10 @@ import io.bullpen.plan.physical.Routing;
 import io.bullpen.runtime.StageChannel;
 import io.bullpen.runtime.StageLink;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,7 @@ public final class RowChannel implements StageChannel {
     private final RowRouter router;
     private final ChannelColumns columns = new ChannelColumns();
     private final ChannelSorter sorter = new ChannelSorter(columns, this::bindColumn);
+    private final SequencedMap<Expression, Integer> indexesByColumn = new LinkedHashMap<>();
     private final List<ChannelReader> readers = new ArrayList<>();
     private final List<ChannelReader> queuedReaders = new ArrayList<>();
 
@@ -44,6 +48,11 @@ public final class RowChannel implements StageChannel {
     public ChannelReader addQueuedReader() {
         queuedReaders.add(new ChannelReader());
         return queuedReaders.getLast();
+    }
+
+    /** Returns the columns in the order of a frame, with their indexes. They must be equal in all shards. */
+    public List<Map.Entry<Expression, Integer>> listColumns() {
+        return List.copyOf(indexesByColumn.entrySet());
     }
 
     @Override
@@ -85,6 +94,7 @@ public final class RowChannel implements StageChannel {
 
     private int bindColumn(Expression column) {
         int index = sender.bindColumn(column);
+        indexesByColumn.putIfAbsent(column, index);
         columns.addColumn(index, column.type());
         if (columns.hasStrings(index)) {
             sorter.addStrings(index, sender.getStrings(column));

@@ -12,6 +12,7 @@ import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.StageLink;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
@@ -24,7 +25,7 @@ final class ExchangeBuilder {
     private final IntSupplier channelIndexes;
     private final long memoryBytes;
     private final Map<NodeOutput, ExchangeSender> sendersByInput = new HashMap<>();
-    private final Map<Object, Channel> channelsByKey = new HashMap<>();
+    private final Map<Object, Channel> channelsByKey = new LinkedHashMap<>();
 
     /** The fragments that send, sort and consume the rows of an exchange. */
     record Ends(Fragment sender, Fragment sorter, Fragment receiver) {}
@@ -52,6 +53,13 @@ final class ExchangeBuilder {
         channel.queryIds.addAll(queryIds);
         ChannelReader reader = channel.readers.computeIfAbsent(ends.receiver, _ -> addReader(channel, input, ends));
         return new ExchangeOperator(plan, channel.rows, reader, clusters, downstream);
+    }
+
+    /** Returns what other shards rely on: the index and the columns of each channel. */
+    List<?> describeChannels() {
+        return channelsByKey.values().stream()
+                .map(channel -> Map.entry(channel.index, channel.rows.listColumns()))
+                .toList();
     }
 
     private Channel createChannel(PhysicalOperator.Exchange plan, NodeOutput input, Ends ends) {

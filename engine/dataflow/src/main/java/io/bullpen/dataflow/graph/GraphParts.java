@@ -12,6 +12,7 @@ import java.util.SequencedMap;
 /**
  * The wired operators of one shard under one plan.
  *
+ * @param channels the result of {@link ExchangeBuilder#describeChannels}
  * @param fragmentsById begins with the fragment of the scans
  */
 record GraphParts(
@@ -19,6 +20,7 @@ record GraphParts(
         FragmentPlan plan,
         Map<String, ReferenceRows> referenceRows,
         DivisionChooser divisions,
+        List<?> channels,
         List<SourceScan> scans,
         SequencedMap<String, Fragment> fragmentsById,
         GraphProfiler profiler,

@@ -9,6 +9,8 @@ public enum TaskMetric {
     SHARED_RECORDS,
     /** The input rows of frames, windows and result encoders, once per operator. */
     COMPUTED_ROWS,
+    /** The times that a shard has changed how its operators are divided among threads. */
+    DIVISIONS,
     OUTPUT_ROWS,
     OUTPUT_BYTES,
     ERROR_ROWS,

@@ -231,6 +231,7 @@ public final class StepRunner {
             graphs.markOutdated();
         } else if (step.endsGraph()) {
             graphs.rebuildGraph();
+            counters.addAmount(TaskMetric.DIVISIONS, 1);
         }
         progressListener.run();
     }

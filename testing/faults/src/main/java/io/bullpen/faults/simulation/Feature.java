@@ -8,6 +8,7 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.simulation.SimulatedLog;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 /** Behavior that a scenario reaches only in some seeds, recognized at a version of its catalog. */
 public enum Feature {
     SPLIT_KEYS,
+    DIVIDED_SHARD,
     STRATEGY_SWITCH,
     IDLE_PARTITION,
     ARRIVAL_BOUND,
@@ -46,6 +48,11 @@ public enum Feature {
                 catalog.plans().values().stream()
                         .anyMatch(
                                 plan -> !plan.getLatest().choices().keySplits().isEmpty());
+            case DIVIDED_SHARD ->
+                cluster.findLeader().stream()
+                        .flatMap(leader -> leader.getStatus().workers().stream())
+                        .flatMap(worker -> worker.tasks().stream())
+                        .anyMatch(task -> task.metrics().getOrDefault(TaskMetric.DIVISIONS, 0L) > 0);
             case STRATEGY_SWITCH ->
                 catalog.queries().values().stream()
                         .anyMatch(entry -> CatalogLookup.getStrategy(catalog, entry)

@@ -23,6 +23,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,6 +102,31 @@ class HotKeyTest {
     }
 
     @Test
+    void dividesAHotKeyByQueryWithinOneWorker() {
+        cluster.startWorker("large", 8);
+        Stream.concat(Stream.of("worker-1"), OTHER_WORKERS.stream())
+                .forEach(worker -> cluster.getProcess(worker).kill());
+        simulator.runFor(10_000);
+        List<String> selections = List.of(
+                "AVG(amount) OVER (PARTITION BY name ORDER BY event_time RANGE INTERVAL '1' SECOND PRECEDING) FROM events",
+                "SUM(amount) FROM SESSION(TABLE events PARTITION BY name, DESCRIPTOR(event_time), INTERVAL '0.005' SECOND) GROUP BY name, window_start, window_end",
+                "MAX(amount) FROM TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND) WHERE amount > 9 GROUP BY name, window_start, window_end");
+        for (int index = 0; index < selections.size(); index++) {
+            simulator.awaitResult(cluster.executeStatement(
+                    "CREATE QUERY q%d WITH ('partitioning' = 'key') AS SELECT name, %s".formatted(index, selections.get(index))));
+        }
+        simulator.awaitResult(cluster.executeStatement("DROP QUERY averages"));
+        runFeed("first", 12);
+        long firstCount = readMetrics(TaskMetric.DIVISIONS)[0];
+        simulator.awaitResult(cluster.executeStatement("DROP QUERY q2"));
+        runFeed("second", 16);
+
+        assertThat(firstCount).isPositive();
+        assertThat(readMetrics(TaskMetric.DIVISIONS)[0]).isGreaterThan(firstCount);
+        assertOutputEqualsReference(25);
+    }
+
+    @Test
     void samplesEnoughRowsWithFewerReadersThanTasks() {
         cluster.startWorker("worker-3", 16);
         simulator.awaitResult(cluster.executeStatement("ALTER TABLE events SET ('parallelism' = '24')"));
@@ -135,9 +161,9 @@ class HotKeyTest {
     }
 
     private void assertTasksAreBalanced(String hotKey) {
-        long[] before = readComputedRowCounts();
+        long[] before = readMetrics(TaskMetric.COMPUTED_ROWS);
         runFeed(hotKey, 2);
-        long[] after = readComputedRowCounts();
+        long[] after = readMetrics(TaskMetric.COMPUTED_ROWS);
         LongSummaryStatistics increase = IntStream.range(0, 8)
                 .mapToLong(task -> after[task] - before[task])
                 .summaryStatistics();
@@ -179,11 +205,11 @@ class HotKeyTest {
                 .toList();
     }
 
-    private long[] readComputedRowCounts() {
+    private long[] readMetrics(TaskMetric metric) {
         return cluster.findLeader().orElseThrow().getStatus().workers().stream()
                 .flatMap(worker -> worker.tasks().stream())
                 .sorted(Comparator.comparingInt(TaskStatus::taskIndex))
-                .mapToLong(task -> task.metrics().get(TaskMetric.COMPUTED_ROWS))
+                .mapToLong(task -> task.metrics().get(metric))
                 .toArray();
     }
 
