@@ -143,7 +143,8 @@ public record PlanCosts(
                 PhysicalNode node, @Nullable Routing inputRouting, boolean inputSliced, @Nullable String inputUnit) {
             boolean repeatable = node.operator() instanceof PhysicalOperator.Exchange
                     || (inputUnit == null && node.operator() instanceof PhysicalOperator.RowWise);
-            String unit = inputUnit == null || repeatable ? node.id() : inputUnit;
+            String ownUnit = node.operator() instanceof PhysicalOperator.Over over ? over.groupId() : node.id();
+            String unit = inputUnit == null || repeatable ? ownUnit : inputUnit;
             Routing routing = inputRouting;
             boolean sliced = inputSliced;
             if (node.operator() instanceof PhysicalOperator.Exchange exchange) {

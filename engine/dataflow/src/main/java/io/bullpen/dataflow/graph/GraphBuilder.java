@@ -51,6 +51,7 @@ final class GraphBuilder {
     private final GraphMemory memory;
     private final OverInputs overInputs;
     private final DownstreamQueries queries;
+    private final ExchangeBuilder exchanges;
     private final OperatorFactory operators;
     private final OverGroups overGroups;
     private final List<SourceScan> scans = new ArrayList<>();
@@ -85,9 +86,10 @@ final class GraphBuilder {
         memory = new GraphMemory(context.pages());
         overInputs = new OverInputs(plan);
         queries = new DownstreamQueries(plan);
+        exchanges = new ExchangeBuilder(context, () -> channelCount++, memory.getWorkerLimitBytes());
         operators = new OperatorFactory(
                 referenceRows,
-                new ExchangeBuilder(context, () -> channelCount++, memory.getWorkerLimitBytes()),
+                exchanges,
                 memory,
                 queries,
                 previous == null ? GraphState.createEmpty() : previous.state());
@@ -113,6 +115,7 @@ final class GraphBuilder {
                 fragmentPlan,
                 referenceRows,
                 divisions,
+                exchanges.describeChannels(),
                 scans,
                 fragmentsById,
                 profiler,

@@ -201,7 +201,14 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public TaskGraph rebuildGraph() {
-        return switchPlan(parts.plan().getOriginalPlan(), parts.referenceRows());
+        GraphParts rebuilt = new GraphBuilder(
+                        parts.plan().getOriginalPlan(), parts.referenceRows(), parts.context(), parts)
+                .buildGraph();
+        if (!rebuilt.channels().equals(parts.channels())) {
+            throw new IllegalStateException(
+                    "a divided graph has the channels %s, expected %s".formatted(rebuilt.channels(), parts.channels()));
+        }
+        return new OperatorGraph(rebuilt);
     }
 
     @Override

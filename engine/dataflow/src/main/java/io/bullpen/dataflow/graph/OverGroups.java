@@ -65,6 +65,7 @@ final class OverGroups {
                         .distinct()
                         .toList(),
                 fragment.getTimer());
+        fragment.getTimer().assignCounter(guard.queryIds(), members.getFirst().id());
         var frames = new FrameGroup(plans, input.getScope().getOriginScope(), guard::guardConsumer);
         List<String> memberIds = members.stream().map(PhysicalNode::id).toList();
         return new Group(

@@ -112,8 +112,9 @@ class HotKeyTest {
                 "SUM(amount) FROM SESSION(TABLE events PARTITION BY name, DESCRIPTOR(event_time), INTERVAL '0.005' SECOND) GROUP BY name, window_start, window_end",
                 "MAX(amount) FROM TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND) WHERE amount > 9 GROUP BY name, window_start, window_end");
         for (int index = 0; index < selections.size(); index++) {
-            simulator.awaitResult(cluster.executeStatement(
-                    "CREATE QUERY q%d WITH ('partitioning' = 'key') AS SELECT name, %s".formatted(index, selections.get(index))));
+            simulator.awaitResult(
+                    cluster.executeStatement("CREATE QUERY q%d WITH ('partitioning' = 'key') AS SELECT name, %s"
+                            .formatted(index, selections.get(index))));
         }
         simulator.awaitResult(cluster.executeStatement("DROP QUERY averages"));
         runFeed("first", 12);
@@ -128,7 +129,7 @@ class HotKeyTest {
 
     @Test
     void samplesEnoughRowsWithFewerReadersThanTasks() {
-        cluster.startWorker("worker-3", 16);
+        IntStream.range(0, 16).forEach(index -> cluster.startWorker("added-" + index, 1));
         simulator.awaitResult(cluster.executeStatement("ALTER TABLE events SET ('parallelism' = '24')"));
 
         runFeed("first", 8);

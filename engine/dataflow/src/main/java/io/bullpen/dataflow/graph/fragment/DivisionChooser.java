@@ -5,15 +5,19 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Divides the fragments of one shard that limit the throughput of their task, such as the one with a frequent key. It measures, where
  * the planner can only estimate. It outlives the shard's graphs.
  */
 public final class DivisionChooser {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DivisionChooser.class);
     private static final double MIN_LOAD_TO_DIVIDE = 1.05;
     private static final double MIN_LOAD_TO_STAY_DIVIDED = 0.7;
 
@@ -56,6 +60,10 @@ public final class DivisionChooser {
         workByFragment.replaceAll((_, work) -> work / 2);
         newWorkByFragment.forEach((id, work) -> workByFragment.merge(id, (double) work, Double::sum));
         threadWork = threadWork / 2 + newThreadWork;
+        LOGGER.atDebug().log(() -> "loads="
+                + plan.listFragmentIds().stream()
+                        .map(id -> String.format(Locale.ROOT, "%s:%.2f", id, getLoad(id)))
+                        .toList());
         if (threadWork == 0 || remainingDelayCount-- > 0) {
             return false;
         }

@@ -101,6 +101,9 @@ final class FragmentDivider {
                 copiedIds.add(node.id());
                 continue;
             }
+            if (node.operator() instanceof PhysicalOperator.Over over) {
+                units.uniteSets(node.id(), "group " + over.groupId());
+            }
             node.inputIds().stream()
                     .filter(inputId -> !copiedIds.contains(inputId))
                     .forEach(inputId -> units.uniteSets(inputId, node.id()));

@@ -56,8 +56,7 @@ public sealed interface StatefulNode extends Operator permits KeyedNode, Snapsho
     static boolean hasSnapshotNodes(PhysicalPlan plan) {
         return plan.nodes().stream()
                 .map(PhysicalNode::operator)
-                .anyMatch(operator ->
-                        operator instanceof PhysicalOperator.Join || operator instanceof PhysicalOperator.Over);
+                .anyMatch(operator -> operator instanceof PhysicalOperator.Join);
     }
 
     String getId();
