@@ -1,5 +1,7 @@
 package io.bullpen.session;
 
+import io.bullpen.session.value.BatchPipeline;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.IndexEntry;
 import io.bullpen.catalog.Namespace;
@@ -220,6 +222,12 @@ final class SelectCommands {
         IndexInputs indexInputs = new IndexInputs(indexes, catalog, plan);
         LocalSelect select = new LocalSelect(plan, indexInputs.copyJoinedIndexes(reservation));
         IndexEntry index = catalog.indexes().get(plan.findStream().name());
+        if (inputs.get(plan.findStream().name()) instanceof ComputedRows.Range(LogicalPlan range, var _)
+                && plan.listNodes().get(1) instanceof WindowAggregateNode groups
+                && BatchPipeline.supportsNode(range.root())) {
+            var rangeGroups = (WindowAggregateNode) groups.withInputs(List.of(range.root()));
+            return select.transformPartials(groups, openRange(catalog, range, () -> createReplay(1).openPartials(rangeGroups)), reservation);
+        }
         PlanOpener opener = input -> openPlan(access, input, inputs, reservation);
         ResultCursor<List<@Nullable Object>> rows = switch (inputs.get(
                 plan.findStream().name())) {

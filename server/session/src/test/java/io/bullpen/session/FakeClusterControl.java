@@ -1,5 +1,7 @@
 package io.bullpen.session;
 
+import java.util.function.Function;
+import java.util.Optional;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
@@ -25,7 +27,8 @@ final class FakeClusterControl implements ClusterControl {
     final StatisticsStore statistics = new StatisticsStore();
     private final RecentOffsets recentOffsets = new RecentOffsets();
     volatile List<Map<String, OperatorProfile>> profiles = List.of();
-    volatile Runnable afterUpdate = () -> {};
+    volatile Function<byte[], CompletableFuture<Optional<byte[]>>> scanner = ClusterControl.super::scanOnWorker;
+ volatile Runnable afterUpdate = () -> {};
     volatile Hold lastHold = new Hold.Nothing();
     final Map<Integer, Long> earliestCutsByDataflow = new ConcurrentHashMap<>();
 
@@ -55,6 +58,11 @@ final class FakeClusterControl implements ClusterControl {
     @Override
     public CompletableFuture<List<Map<String, OperatorProfile>>> profileQuery(DataflowEntry dataflow, int queryId) {
         return CompletableFuture.completedFuture(profiles);
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> scanOnWorker(byte[] request) {
+        return scanner.apply(request);
     }
 
     @Override

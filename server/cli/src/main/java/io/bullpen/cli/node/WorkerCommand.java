@@ -1,5 +1,7 @@
 package io.bullpen.cli.node;
 
+import java.time.InstantSource;
+import io.bullpen.session.read.SegmentScanner;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.worker.Worker;
@@ -92,7 +94,8 @@ public final class WorkerCommand implements Callable<Integer> {
         Worker worker = new Worker(
                 id, environment, threadCount, ThreadScheduler::new, cpuMeter, settings, warmUpLimit.toMillis());
         HeapMonitor.monitorHeap(worker.getMemoryAccount());
-        worker.start();
+        worker.setScanner(new SegmentScanner(environment.log(), threadCount, InstantSource.system()));
+ worker.start();
         return lifecycle.runUntilSignal(
                 "worker %s with %d task threads".formatted(id, threadCount), () -> drainWorker(worker));
     }

@@ -76,6 +76,11 @@ public interface ClusterControl {
         return CompletableFuture.completedFuture(List.of());
     }
 
+    /** Returns the reply of some worker's {@code SourceScanner} to {@code request}, or nothing if that fails or times out. */
+    default CompletableFuture<Optional<byte[]>> scanOnWorker(byte[] request) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
     /** Records one transaction, and returns the catalog that includes it. Updates run one at a time. */
     CompletableFuture<Catalog> updateCatalog(Hold hold, Update update);
 

@@ -76,6 +76,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     private final StatisticsStore statistics = new StatisticsStore();
     private final RecentOffsets recentOffsets = new RecentOffsets();
     private final WorkerRequests requests;
+ private final ScanRequests scans;
     private final PauseDetector pauses;
     private final LeaseMonitor lease = new LeaseMonitor();
     private volatile @Nullable Leader leader;
@@ -113,6 +114,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         leaderVerifier = new LeaderVerifier(environment, catalogLog, scope);
         pauses = new PauseDetector(scope);
         requests = new WorkerRequests(environment, scope);
+ scans = new ScanRequests(environment, scope);
     }
 
     public void start() {
@@ -189,6 +191,12 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Optional<byte[]>> scanOnWorker(byte[] request) {
+        return CompletableFuture.completedFuture(getStatus())
+                .thenComposeAsync(status -> scans.sendRequest(status, getCatalog().version(), request), scope);
+    }
+
+    @Override
     public CompletableFuture<Catalog> updateCatalog(Hold hold, Update update) {
         return callLeader(current -> current.updateCatalog(hold, update));
     }
@@ -223,6 +231,8 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
             requests.onReply(reply);
         } else if (message instanceof NodeMessage.ActivityReply reply) {
             requests.onReply(reply);
+        } else if (message instanceof NodeMessage.ScanReply reply) {
+            scans.completeRequest(reply.requestId(), reply.body());
         } else if (message instanceof NodeMessage.LeaseExtension(String leaderToken)) {
             Optional.ofNullable(getCatalog().leader())
                     .filter(recorded -> recorded.formatToken().equals(leaderToken))
@@ -242,6 +252,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
 
     private void onLinkFailure(String address) {
         lease.onLinkFailure(address);
+ scans.onLinkFailure(address);
         Optional.ofNullable(leader).ifPresent(current -> current.onLinkFailure(address));
     }
 

@@ -83,6 +83,12 @@ public sealed interface NodeMessage {
     /** Answers an {@link ActivityRequest}. */
     record ActivityReply(long requestId, WorkerActivity activity) implements NodeMessage {}
 
+    /** Asks a worker, on behalf of the leader, to read source records for a statement that has seen {@code catalogVersion}. */
+    record ScanRequest(long requestId, long catalogVersion, byte[] body) implements NodeMessage {}
+
+    /** Answers a {@link ScanRequest}. {@code body} is null after a failure. */
+    record ScanReply(long requestId, byte @Nullable [] body) implements NodeMessage {}
+
     /** Answers a {@link ProfileRequest}. */
     record ProfileReply(long requestId, List<Map<String, OperatorProfile>> profilesByShard) implements NodeMessage {}
 

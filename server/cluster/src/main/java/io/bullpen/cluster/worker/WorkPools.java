@@ -1,5 +1,6 @@
 package io.bullpen.cluster.worker;
 
+import java.util.HashMap;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.WorkPool;
@@ -22,6 +23,8 @@ final class WorkPools {
 
     private final Map<TaskId, Assignment> assignments = new ConcurrentHashMap<>();
 
+    private final Map<WorkPool, WorkQueue> scanQueues = new HashMap<>();
+
     private record Assignment(WorkPool pool, WorkQueue queue) {}
 
     /** {@code threadFactory} takes the name of a thread. */
@@ -34,10 +37,7 @@ final class WorkPools {
     }
 
     void assignQueue(TaskId task, boolean active, boolean primary) {
-        Comparator<WorkPool> load = Comparator.comparingLong(pool -> assignments.values().stream()
-                .filter(assignment -> assignment.pool().equals(pool))
-                .count());
-        WorkPool pool = active ? Collections.max(pools, load) : Collections.min(pools, load);
+        WorkPool pool = active ? Collections.max(pools, compareLoads()) : Collections.min(pools, compareLoads());
         int weight = primary ? WorkPool.FOREGROUND_WEIGHT : WorkPool.BACKGROUND_WEIGHT;
         assignments.put(task, new Assignment(pool, pool.createQueue(weight)));
     }
@@ -46,6 +46,17 @@ final class WorkPools {
     WorkQueue getQueue(TaskId task) {
         Assignment assignment = assignments.get(task);
         return assignment == null ? pools.getFirst().createQueue(WorkPool.BACKGROUND_WEIGHT) : assignment.queue();
+    }
+
+    /** Returns a queue of low weight in the pool of the active tasks. */
+    WorkQueue getScanQueue() {
+        return scanQueues.computeIfAbsent(Collections.max(pools, compareLoads()), pool -> pool.createQueue(WorkPool.BACKGROUND_WEIGHT));
+    }
+
+    private Comparator<WorkPool> compareLoads() {
+        return Comparator.comparingLong(pool -> assignments.values().stream()
+                .filter(assignment -> assignment.pool().equals(pool))
+                .count());
     }
 
     void releaseQueue(TaskId task) {

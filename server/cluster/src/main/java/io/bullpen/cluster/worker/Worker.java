@@ -85,6 +85,7 @@ public final class Worker implements AutoCloseable {
     /** The leader's wall-clock time at its last probe, minus this process's monotonic time. */
     private volatile long leaderClockOffsetMillis = Long.MIN_VALUE / 2;
 
+    private SourceScanner scanner = (_, _, _) -> CompletableFuture.failedFuture(new UnsupportedOperationException("this worker has no scanner"));
     private boolean draining;
     private long heartbeatCount;
     private int heartbeatIntervalMillis = NodeEnvironment.computeHeartbeatIntervalMillis(0);
@@ -132,6 +133,11 @@ public final class Worker implements AutoCloseable {
 
     public MemoryAccount getMemoryAccount() {
         return memory;
+    }
+
+    /** Must precede {@link #start}. */
+    public void setScanner(SourceScanner newScanner) {
+        scanner = newScanner;
     }
 
     public void start() {
@@ -254,6 +260,8 @@ public final class Worker implements AutoCloseable {
             scope.execute(() -> peers.onHeartbeat(heartbeat));
         } else if (message instanceof NodeMessage.ActivityRequest request) {
             scope.execute(() -> reportActivity(request));
+        } else if (message instanceof NodeMessage.ScanRequest request) {
+            scope.execute(() -> leaderVerifier.findLeader().ifPresent(leader -> startScan(request, leader.address())));
         } else if (message instanceof NodeMessage.ProfileRequest request) {
             onProfileRequest(request);
         } else if (message instanceof NodeMessage.Probe(long probeMillis, long epochMillis, boolean benchmark)) {
@@ -307,6 +315,19 @@ public final class Worker implements AutoCloseable {
                     profiles -> environment.sendMessage(
                             request.replyAddress(), new NodeMessage.ProfileReply(request.requestId(), profiles)));
         }
+    }
+
+    private void startScan(NodeMessage.ScanRequest request, String leaderAddress) {
+        WorkQueue queue = workPools.getScanQueue();
+        Catalog known = catalogLog.getCatalog();
+        var _ = (known.version() >= request.catalogVersion() ? CompletableFuture.completedFuture(known) : catalogLog.readToEnd())
+                .thenCompose(catalog -> scanner.scanRecords(request.body(), catalog, queue))
+                .whenComplete((reply, failure) -> {
+                    if (failure != null) {
+                        LOGGER.warn("A scan for a statement has failed: {}", failure.toString());
+                    }
+                    environment.sendMessage(leaderAddress, new NodeMessage.ScanReply(request.requestId(), reply));
+                });
     }
 
     private void reportActivity(NodeMessage.ActivityRequest request) {

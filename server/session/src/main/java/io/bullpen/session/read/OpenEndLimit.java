@@ -1,5 +1,6 @@
 package io.bullpen.session.read;
 
+import io.bullpen.cluster.control.ClusterControl;
 import static io.bullpen.data.SaturatingMath.addSaturated;
 
 import io.bullpen.catalog.SourcePoint;
@@ -52,7 +53,7 @@ final class OpenEndLimit {
     }
 
     /** Reads {@code sources}, which are in the order of the streams of {@code plan}, once more unless it has no such results. */
-    static LogicalPlan limitPlan(LogicalPlan plan, List<PreviewSource> sources, Consumer<String> notices)
+    static LogicalPlan limitPlan(LogicalPlan plan, List<PreviewSource> sources, ClusterControl control, Consumer<String> notices)
             throws InterruptedException {
         if (plan.listNodes().stream().noneMatch(node -> node instanceof GapFillNode || awaitsMatches(node))) {
             return plan;
@@ -61,7 +62,7 @@ final class OpenEndLimit {
         Map<String, StreamFrontier> frontiersByStream = new HashMap<>();
         for (int index = 0; index < sources.size(); index++) {
             String stream = plan.getStreams().get(index).name();
-            StreamFrontier frontier = sources.get(index).findFrontier();
+            StreamFrontier frontier = sources.get(index).findFrontier(control);
             frontiersByStream.put(stream, frontier);
             if (awaitedStreams.contains(stream) && frontier.lowestWatermark() != null) {
                 notices.accept(describeWatermark(stream, frontier.lowestWatermark()));

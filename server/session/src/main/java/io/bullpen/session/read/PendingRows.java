@@ -1,5 +1,6 @@
 package io.bullpen.session.read;
 
+import java.util.function.ObjIntConsumer;
 import io.bullpen.data.Position;
 import io.bullpen.data.Vector;
 import io.bullpen.dataflow.graph.TaskGraph;
@@ -41,13 +42,22 @@ final class PendingRows implements TaskGraph.SourceRows {
         for (int row = 0; row < rowCount; row++) {
             long timeNanos = staged.getColumns()[table.timeColumnIndex()].getWords()[row];
             if (times.contains(timeNanos)) {
-                RowChunk chunk = openChunk();
-                chunk.copyRow(staged, row);
-                chunk.acceptRow(timeNanos, sequence + row, Math.max(valueLength / rowCount, Long.BYTES * batch.length));
+                addRow(staged, row, sequence + row, Math.max(valueLength / rowCount, Long.BYTES * batch.length));
             }
             maxTimeNanos = Math.max(maxTimeNanos, timeNanos);
         }
         return maxTimeNanos;
+    }
+
+    void addRow(RowChunk staged, int row, long sequence, int rowBytes) {
+        RowChunk chunk = openChunk();
+        chunk.acceptRow(chunk.copyRow(staged, row), sequence, rowBytes);
+    }
+
+    /** Removes all rows, and passes their batches to {@code target}. */
+    void drainRows(ObjIntConsumer<Vector[]> target) {
+        chunks.forEach(chunk -> target.accept(chunk.getColumns(), chunk.getRowCount()));
+        chunks.clear();
     }
 
     long getByteCount() {

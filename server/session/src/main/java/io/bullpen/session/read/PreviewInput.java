@@ -1,5 +1,6 @@
 package io.bullpen.session.read;
 
+import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
@@ -33,6 +34,10 @@ record PreviewInput(Topic topic, StreamTable table, Catalog catalog, long nowNan
                         stream.table(), topic.id(), topic.offsets().size(), List.of(), Map.of())
                 .withSchemaHistory(stream.schemaHistory().truncateAt(_ -> 0));
         return new PreviewInput(topic, table, catalog.apply(List.of(current)), nowNanos);
+    }
+
+    RecordClassifier createClassifier() {
+        return new RecordClassifier(catalog.getStream(table.name()).withTable(table));
     }
 
     PartitionWatermark createWatermark(SourcePoint start) {

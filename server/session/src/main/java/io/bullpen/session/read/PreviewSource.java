@@ -1,5 +1,14 @@
 package io.bullpen.session.read;
 
+import io.bullpen.cluster.control.ClusterControl;
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import io.bullpen.plan.logical.LogicalNode;
+import org.jspecify.annotations.Nullable;
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.ScanNode;
+import java.util.Set;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import static io.bullpen.data.SaturatingMath.addSaturated;
 
 import io.bullpen.catalog.SourcePoint;
@@ -27,12 +36,22 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** Reads offset ranges of a stream into {@link PendingRows}, without the records that a dataflow rejects or finds late. */
+/**
+ * Reads offset ranges of a stream into {@link PendingRows}, without the records that a dataflow rejects or finds late. It leaves most
+ * records of a large range to the workers.
+ */
 final class PreviewSource implements AutoCloseable {
     /** An open transaction hides the records after its first, and a statement waits only briefly for it. */
     private static final int MAX_EMPTY_FETCHES = 10;
     /** With more pending rows than this, only the partitions that hold back the watermark are read. */
     private static final long READ_AHEAD_BYTES = 8 << 20;
+
+    /** A statement that needs no more records than this involves no worker. */
+    private static final int MAX_LOCAL_RECORDS = 1 << 16;
+
+    private static final int MIN_SEGMENT_BYTES = 16 << 10;
+    private static final int MAX_SEGMENT_BYTES = 2 << 20;
+    private static final int MAX_PARTIAL_BYTES = 4 << 20;
 
     private final PreviewInput input;
     private final TopicReader reader;
@@ -46,6 +65,9 @@ final class PreviewSource implements AutoCloseable {
     private final boolean requiresAllRecords;
     private final PartitionWatermark[] watermarks;
     private final long[] maxTimes;
+    private @Nullable SegmentSchedule schedule;
+    private Consumer<byte[]> outputConsumer = _ -> {};
+    private long localRecordCount;
     private int emptyFetchCount;
     private boolean hasAwaitedRegistry;
     /** After a failed lookup, a schema is requested only for a record that holds back the watermark. */
@@ -67,8 +89,7 @@ final class PreviewSource implements AutoCloseable {
         this.ranges = ranges;
         this.startPoints = startPoints;
         this.times = times;
-        classifier = new RecordClassifier(
-                input.catalog().getStream(input.table().name()).withTable(input.table()));
+        classifier = input.createClassifier();
         this.input = input;
         rows = new PendingRows(input.table());
         stagedChunk = new RowChunk(input.table());
@@ -82,6 +103,24 @@ final class PreviewSource implements AutoCloseable {
             reader.requireAllRecords();
         }
         skipFinalPartitions();
+    }
+
+    /** Lets the workers of {@code control} read records, and omit the rows and columns that {@code root} does not need. */
+    void delegateRows(ClusterControl control, LogicalNode root) {
+        ProjectNode plan = SegmentOutput.planRows(root, input.table());
+        int maxBytes = Math.clamp(READ_AHEAD_BYTES / Math.max(1, ranges.size()), MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+        delegateSegments(control, plan, maxBytes, output -> SegmentOutput.readRows(plan, output, rows));
+    }
+
+    /** Lets the workers of {@code control} aggregate records. {@code partialConsumer} receives those groups in place of their rows. */
+    void delegateGroups(ClusterControl control, WindowAggregateNode plan, Consumer<byte[]> partialConsumer) {
+        delegateSegments(control, plan, MAX_PARTIAL_BYTES, partialConsumer);
+    }
+
+    private void delegateSegments(ClusterControl control, LogicalNode plan, int maxBytes, Consumer<byte[]> consumer) {
+        outputConsumer = consumer;
+        schedule = new SegmentSchedule(control, ranges, (known, offsets) -> new RangeSegment(
+                input.topic().id(), input.topic().offsets(), classifier.getHistory(), input.nowNanos(), requiresAllRecords, plan, times, known, offsets, maxBytes));
     }
 
     PendingRows getRows() {
@@ -118,11 +157,14 @@ final class PreviewSource implements AutoCloseable {
                         ? Long.MIN_VALUE
                         : addSaturated(computeHighestWatermark(), -timeoutNanos);
         return IntStream.range(0, watermarks.length)
-                .mapToObj(partition -> new SourcePoint(
-                        partition, reader.getNextOffsets()[partition], watermarks[partition].getNanos()))
+                .mapToObj(this::getPoint)
                 .filter(point -> point.watermarkNanos() >= minNanos)
                 .min(Comparator.comparingLong(SourcePoint::watermarkNanos))
                 .orElseThrow();
+    }
+
+    private SourcePoint getPoint(int partition) {
+        return new SourcePoint(partition, reader.getNextOffsets()[partition], watermarks[partition].getNanos());
     }
 
     private long computeHighestWatermark() {
@@ -130,12 +172,13 @@ final class PreviewSource implements AutoCloseable {
     }
 
     /** Reads the ranges separately, without retaining rows, unless the times have an end. */
-    StreamFrontier findFrontier() throws InterruptedException {
+    StreamFrontier findFrontier(ClusterControl control) throws InterruptedException {
         if (times.hasEnd()) {
             return new StreamFrontier(times.lastNanos(), null);
         }
         try (var scan = new PreviewSource(
                 input, ranges, startPoints, TimeRange.startingAt(Long.MAX_VALUE), requiresAllRecords)) {
+                        scan.delegateRows(control, new ProjectNode(new ScanNode(input.table()), List.of()));
             while (!scan.isFinished()) {
                 if (Thread.interrupted()) {
                     throw new InterruptedException();
@@ -153,6 +196,34 @@ final class PreviewSource implements AutoCloseable {
         long threshold = rows.getByteCount() < READ_AHEAD_BYTES && !isRetry ? Long.MAX_VALUE : computeWatermark();
         IntPredicate selected =
                 partition -> !reader.isFinished(partition) && watermarks[partition].getNanos() <= threshold;
+                if (schedule == null || isRetry || localRecordCount <= MAX_LOCAL_RECORDS) {
+            fetchLocally(selected, isRetry);
+            return;
+        }
+        List<SourcePoint> points = IntStream.range(0, ranges.size()).mapToObj(this::getPoint).toList();
+        List<SourcePoint> candidates = points.stream().filter(point -> selected.test(point.partition())).toList();
+        Set<Integer> localPartitions = candidates.stream().filter(schedule::needsLocalRead).map(SourcePoint::partition).collect(Collectors.toSet());
+        if (localPartitions.isEmpty()) {
+            schedule.takeResults(points, candidates).forEach(this::applyResult);
+            skipFinalPartitions();
+        } else {
+            fetchLocally(partition -> localPartitions.contains(partition) && selected.test(partition), /* isRetry= */ false);
+        }
+    }
+
+    private void applyResult(RangeSegment.Result result) {
+        if (result.error() != null) {
+            throw new QueryException(result.error().state(), result.error().message());
+        }
+        SourcePoint end = result.end();
+        int partition = end.partition();
+        outputConsumer.accept(result.output());
+        maxTimes[partition] = Math.max(maxTimes[partition], result.maxTimeNanos());
+        watermarks[partition] = input.createWatermark(new SourcePoint(partition, end.offset(), Math.max(end.watermarkNanos(), watermarks[partition].getNanos())));
+        reader.seekPartition(partition, end.offset());
+    }
+
+    private void fetchLocally(IntPredicate selected, boolean isRetry) throws InterruptedException {
         emptyFetchCount = reader.fetchRecords(selected) ? 0 : emptyFetchCount + 1;
         if (emptyFetchCount == MAX_EMPTY_FETCHES) {
             emptyFetchCount = 0;
@@ -163,6 +234,7 @@ final class PreviewSource implements AutoCloseable {
         int previousPartition = -1;
         for (RecordCursor record = reader.readRecord(); record != null; record = reader.readRecord()) {
             int partition = reader.getPartition();
+                        localRecordCount++;
             if (deferredOffsets.containsKey(partition)) {
                 continue;
             }

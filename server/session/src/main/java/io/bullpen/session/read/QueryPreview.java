@@ -66,7 +66,8 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
         sources = ranges.stream().map(range -> range.openSource(startNanos)).toList();
         try {
             dataflow = new LocalDataflow(
-                    OpenEndLimit.limitPlan(filtered, sources, notices), startNanos, control.getCatalog());
+                    OpenEndLimit.limitPlan(filtered, sources, control, notices), startNanos, control.getCatalog());
+ sources.forEach(source -> source.delegateRows(control, filtered.root()));
         } catch (InterruptedException | RuntimeException e) {
             sources.forEach(PreviewSource::close);
             throw e;

@@ -1,5 +1,7 @@
 package io.bullpen.session.read;
 
+import io.bullpen.data.ByteSlice;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
@@ -134,6 +136,16 @@ public final class Replay {
         return new RangeCursor(this, limited, NamedExpression.toReferences(root.columns()));
     }
 
+    /** Returns the partial results of {@code groups}, whose input is a {@link BatchPipeline}. */
+    public ResultCursor<ByteSlice> openPartials(WindowAggregateNode groups) throws InterruptedException {
+        TimeRange times = TimeAnalysis.boundOutputTimes(groups.input());
+        if (times.isEmpty()) {
+            return List::of;
+        }
+        reportOpenEnd(times);
+        return new RangePartials(openSource(groups.findStream(), times, null), control, (WindowAggregateNode) KeyPushdown.pushFilters(groups), new QuotaBackoff(log));
+    }
+
     /** Returns the time of the last evaluation error of {@code node} before {@code endNanos}, or {@code Long.MIN_VALUE}. */
     long findLastErrorNanos(LogicalNode node, long endNanos) throws InterruptedException {
         AtomicLong lastNanos = new AtomicLong(Long.MIN_VALUE);
@@ -186,10 +198,7 @@ public final class Replay {
         if (outputTimes.isEmpty()) {
             return List::of;
         }
-        if (!outputTimes.hasEnd()) {
-            notices.accept(
-                    "the range has no end, so the statement reads to the newest record, and its last rows are not final");
-        }
+        reportOpenEnd(outputTimes);
         LogicalPlan plan = buildPlan(node, values);
         long startNanos = origin == null ? Long.MIN_VALUE : origin.query().startNanos();
         Map<String, TimeRange> timesByStream = TimeAnalysis.boundSourceTimes(node);
@@ -201,10 +210,11 @@ public final class Replay {
         try {
             for (StreamTable table : plan.getStreams()) {
                 sources.add(openSource(table, Objects.requireNonNull(timesByStream.get(table.name())), origin));
-                sources.getLast().acceptLateRecords(getLateRecords(table.name()), maxMebibytes);
+                sources.getLast().delegateRows(control, plan.root());
+ sources.getLast().acceptLateRecords(getLateRecords(table.name()), maxMebibytes);
             }
             LocalDataflow dataflow = LocalDataflow.createForReplay(
-                    outputTimes.hasEnd() ? plan : OpenEndLimit.limitPlan(plan, sources, notices),
+                    outputTimes.hasEnd() ? plan : OpenEndLimit.limitPlan(plan, sources, control, notices),
                     startNanos,
                     control.getCatalog(),
                     firstNanos);
@@ -220,6 +230,13 @@ public final class Replay {
         } catch (InterruptedException | RuntimeException e) {
             sources.forEach(PreviewSource::close);
             throw e;
+        }
+    }
+
+    private void reportOpenEnd(TimeRange outputTimes) {
+        if (!outputTimes.hasEnd()) {
+            notices.accept(
+                    "the range has no end, so the statement reads to the newest record, and its last rows are not final");
         }
     }
 
