@@ -12,12 +12,13 @@ after(() => browser.close());
 
 /**
  * Tests the page at `path` of $CONSOLE_URL, and leaves a screenshot in target/screenshots. The browser must log exactly
- * `expectedErrors`.
+ * `expectedErrors`. With $CONSOLE_LOGIN, as `user:password`, it logs in, and accepts the cluster's own certificate authority.
  */
-export function testPage(name, path, checkPage, expectedErrors = []) {
+export function testPage(name, path, checkPage, expectedErrors = [], baseUrl = process.env.CONSOLE_URL) {
   test(name, async () => {
-    const baseUrl = process.env.CONSOLE_URL;
-    const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
+    const [username, password] = process.env.CONSOLE_LOGIN?.split(":") ?? [];
+    const login = username && { httpCredentials: { username, password }, ignoreHTTPSErrors: true };
+    const page = await browser.newPage({ viewport: { width: 1280, height: 800 }, ...login });
     const errors = [];
     page.setDefaultTimeout(60_000);
     page.on("pageerror", (error) => errors.push(error.stack));

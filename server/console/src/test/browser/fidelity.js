@@ -25,11 +25,12 @@ after(() => executeScript("DROP TABLE points"));
 
 /** Answers each script with `messages`. The response then ends if `closed` is true, and otherwise stays silent. */
 function stubScriptResponse(page, messages, closed = false) {
-  const text = messages.map((message) => `${JSON.stringify(message)}\n`).join("");
+  const joinMessages = (prefix) => messages.map((message) => `${prefix}${JSON.stringify(message)}\n`).join("");
   return page.evaluate(
-    ([text, closed]) => {
+    ([textsByPath, closed]) => {
       const originalFetch = fetch;
       globalThis.fetch = async (url, options) => {
+        const text = textsByPath[new URL(url).pathname];
         const start = (controller) => {
           controller.enqueue(new TextEncoder().encode(text));
           options.signal.addEventListener("abort", () => controller.error(options.signal.reason));
@@ -37,10 +38,10 @@ function stubScriptResponse(page, messages, closed = false) {
             controller.close();
           }
         };
-        return url.endsWith("/sql") ? new Response(new ReadableStream({ start })) : originalFetch(url, options);
+        return text ? new Response(new ReadableStream({ start })) : originalFetch(url, options);
       };
     },
-    [text, closed],
+    [{ "/api/sql": joinMessages(""), "/api/subscribe": joinMessages("data: ") }, closed],
   );
 }
 
@@ -249,4 +250,80 @@ testPage("link keeps its text and the previous draft", "sql", async (page) => {
   await page.reload();
   await restoreButton.click();
   assert.equal(await input.inputValue(), "SELECT 'draft'");
+});
+
+testPage("result names its statement", "sql", async (page) => {
+  await runScript(page, "SELECT 1; SELECT 2; SELECT absent");
+  await waitForText(page, ".toolbar .warning", "A later statement has failed, and these are not its rows.");
+  await waitForText(page, ".toolbar", "From statement 2 of 3. Earlier results are not shown: 1");
+});
+
+testPage("row ID is no key and a date axis has dates", "sql", async (page) => {
+  await drawResult(
+    page,
+    "SELECT id AS trade_id, id % 7 AS price, point_time FROM points WHERE id < 50",
+    "Line chart",
+    50,
+  );
+  await page.locator(".chart path[stroke-width='2'][fill='none']").waitFor({ state: "attached" });
+  assert.equal(await page.getByLabel("trade_id").isChecked(), false);
+  await page.getByLabel("trade_id").check();
+  await waitForText(page, ".toolbar", "each has one row, so clear a key column");
+  await drawResult(
+    page,
+    "SELECT DATE '2027-03-19' AS d, 1 AS v UNION ALL SELECT DATE '2027-03-25', 2",
+    "Line chart",
+    2,
+  );
+  await waitForText(page, ".chart text", "2027-03-2");
+});
+
+testPage("selected or paused records stay", "sql", async (page) => {
+  const record = {
+    table: "t",
+    partition: 0,
+    writeEpochMillis: 0,
+    reason: "late",
+    detail: "",
+    fields: [],
+    watermark: "",
+  };
+  let offset = 1000;
+  await page.route("**/api/side-outputs", (route) =>
+    route.fulfill({ json: [{ ...record, offset, rawValue: `trade ${offset++}` }] }),
+  );
+  await page.getByRole("link", { name: "Late records" }).click();
+  await page.getByText("trade 1000").selectText();
+  await waitForText(page, ".toolbar", "The list is paused");
+  assert.equal(await page.evaluate(() => getSelection().toString()), "trade 1000");
+  await page.evaluate(() => getSelection().empty());
+  await page.getByText("The list is paused").waitFor({ state: "hidden" });
+  await page.getByLabel("Pause").check();
+  await waitForText(page, ".toolbar", "The list is paused");
+});
+
+testPage("stalled table has a bar beside a healthy one", "sql", async (page) => {
+  const names = ["table", "dataflow", "partition", "watermark", "stalled_millis", "blocking", "silent"];
+  const types = ["VARCHAR", "INT", "INT", "TIMESTAMP", "BIGINT", "BOOLEAN", "BOOLEAN"];
+  const rows = [
+    ["stopped", "1", "0", "2027-01-01 00:00:00", "100000", "t", "t"],
+    ["healthy", "2", "0", "2027-01-01 00:01:40", "10", "t", "f"],
+  ];
+  const json = { columns: names.map((name, index) => ({ name, type: types[index] })), rows };
+  await page.route("**/api/views/watermarks", (route) => route.fulfill({ json }));
+  await page.getByRole("link", { name: "Watermarks" }).click();
+  await waitForText(page, ".chart text", /^90$/);
+  assert.deepEqual(await page.locator("td:nth-child(4)").allTextContents(), ["blocking", ""]);
+});
+
+testPage("panel and query list keep their filters", "sql", async (page) => {
+  await page.getByLabel("Filter").fill("point");
+  await waitForText(page, "summary:visible", "points");
+  assert.equal(await page.locator("summary:visible").count(), 1);
+  await page.getByRole("link", { name: "Queries" }).click();
+  await page.getByPlaceholder("status or owner").fill("bars");
+  await page.getByRole("link", { name: "bars" }).click();
+  await waitForText(page, "h2", "Definition");
+  await page.goBack();
+  assert.equal(await page.getByLabel("Filter").inputValue(), "bars");
 });

@@ -126,6 +126,7 @@ testPage("live table follows new rows until the user scrolls up", "sql", async (
   await page.locator("tbody tr").nth(50).waitFor();
   const table = page.locator(".scroll:has(table)");
   assert.ok(await table.evaluate((element) => element.scrollTop > element.scrollHeight - element.clientHeight - 2));
+  assert.ok(await table.evaluate((element) => element.getBoundingClientRect().bottom + scrollY <= innerHeight));
   await table.evaluate((element) => element.scrollTo(0, 0));
   await waitForText(page, ".toolbar", "Scroll to the end");
 });

@@ -15,7 +15,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -27,16 +26,11 @@ import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.StringSerializer;
 import org.assertj.core.api.AutoCloseableSoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -318,18 +312,7 @@ class PermissionsTest {
     }
 
     private void produceRecords() throws IOException {
-        Properties properties = new Properties();
-        try (var reader = Files.newBufferedReader(cluster.directory().resolve("broker-login.properties"))) {
-            properties.load(reader);
-        }
-        properties.put("bootstrap.servers", cluster.readStatus().kafka());
-        try (Admin admin = Admin.create(properties);
-                var producer = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
-            admin.createTopics(List.of(new NewTopic("feed", 1, (short) 1)))
-                    .all()
-                    .toCompletionStage()
-                    .toCompletableFuture()
-                    .join();
+        try (var producer = cluster.openSecuredProducer("feed")) {
             for (String row : List.of("ACME 00.0", "ACME 00.5", "ACME 01.0", "ACME 02.0", "LATE 00.1", "ACME 03.0")) {
                 String value =
                         "{\"symbol\":\"%s\",\"ts\":\"2026-01-05T14:30:%sZ\"}".formatted((Object[]) row.split(" "));

@@ -13,6 +13,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Properties;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Real broker, coordinator and worker processes in {@code directory}, and the client programs that tests run against them. */
 record ProcessCluster(Path directory) {
@@ -34,6 +39,23 @@ record ProcessCluster(Path directory) {
 
     String runCommand(String words, String... arguments) {
         return CommandResult.runOnCluster(directory, words, arguments).assertSuccess();
+    }
+
+    /** Creates {@code topic} with one partition on a cluster with credentials, and returns a producer. */
+    KafkaProducer<String, String> openSecuredProducer(String topic) throws IOException {
+        Properties properties = new Properties();
+        try (var reader = Files.newBufferedReader(directory.resolve("broker-login.properties"))) {
+            properties.load(reader);
+        }
+        properties.put("bootstrap.servers", readStatus().kafka());
+        try (Admin admin = Admin.create(properties)) {
+            admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1)))
+                    .all()
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
+        }
+        return new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
     }
 
     LocalStatus readStatus() throws IOException {

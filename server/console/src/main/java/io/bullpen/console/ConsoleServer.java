@@ -12,6 +12,7 @@ import io.javalin.http.ServiceUnavailableResponse;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 /** The HTTP server of one coordinator. */
 public final class ConsoleServer implements AutoCloseable {
     static final String READY_PATH = "/ready";
+
+    private static final String RELATIONS_PATH = "/api/relations";
+    private static final String OUTAGES_PATH = "/api/log-outages";
+
+    /** What the page of a running subscription needs. */
+    private static final Set<String> STANDBY_PATHS = Set.of(SqlEndpoint.EVENTS_PATH, RELATIONS_PATH, OUTAGES_PATH);
 
     private final ConsoleBackend backend;
     private final RateHistory history = new RateHistory();
@@ -74,16 +81,15 @@ public final class ConsoleServer implements AutoCloseable {
 
         StatusEndpoints status = new StatusEndpoints(backend, history);
         routes.before("/api/*", context -> {
-            if (!context.path().equals(SqlEndpoint.EVENTS_PATH)
-                    || !backend.control().hasLoadedCatalog()) {
+            if (!STANDBY_PATHS.contains(context.path()) || !backend.control().hasLoadedCatalog()) {
                 requireLeader();
             }
         });
         routes.get("/api/overview", status::sendOverview);
         routes.get("/api/views/{name}", status::sendView);
-        routes.get("/api/relations", status::sendRelations);
+        routes.get(RELATIONS_PATH, status::sendRelations);
         routes.get(
-                "/api/log-outages",
+                OUTAGES_PATH,
                 context -> context.json(backend.control().getStatus().explainLogOutage().stream()
                         .toList()));
         routes.get("/api/query", status::sendQuery);
@@ -96,6 +102,7 @@ public final class ConsoleServer implements AutoCloseable {
         ScriptTokens tokens = new ScriptTokens();
         SqlEndpoint sql = new SqlEndpoint(backend.sql());
         routes.get(SqlEndpoint.EVENTS_PATH, sql::sendEvents);
+        routes.post(SqlEndpoint.EVENTS_PATH, sql::sendEvents);
         routes.get("/api/script-token", context -> context.result(tokens.createToken()));
         routes.post("/api/sql", context -> {
             tokens.consumeToken(context);

@@ -8,6 +8,7 @@ import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
 import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
 import io.javalin.http.TooManyRequestsResponse;
 import io.javalin.http.UnauthorizedResponse;
 import java.io.IOException;
@@ -58,7 +59,7 @@ final class SqlEndpoint {
         }
     }
 
-    /** Runs the {@code SUBSCRIBE} in the parameter {@code sql}, and sends server-sent events. A standby answers itself. */
+    /** Runs the {@code SUBSCRIBE} in the parameter {@code sql} or in the body of a POST, and sends server-sent events. A standby answers itself. */
     void sendEvents(Context context) throws IOException {
         String sql = resolveSubscription(context);
         Request request = new Request(context, /* sendsEvents= */ true);
@@ -85,7 +86,9 @@ final class SqlEndpoint {
 
     /** A browser that reconnects repeats the URL, and names the last position in a header. */
     private static String resolveSubscription(Context context) {
-        String sql = Objects.requireNonNullElse(context.queryParam("sql"), "");
+        String sql = context.method().equals(HandlerType.POST)
+                ? context.body()
+                : Objects.requireNonNullElse(context.queryParam("sql"), "");
         if (sql.isBlank()
                 || !(StatementParser.parseStatement(SqlText.of(sql)) instanceof Statement.Subscribe subscribe)
                 || SqlScript.splitStatements(sql).size() != 1) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON that the console's pages poll. */
@@ -37,7 +38,11 @@ record StatusEndpoints(ConsoleBackend backend, RateHistory history) {
     void sendOverview(Context context) {
         StatusViews views =
                 new StatusViews(createAccess(context), backend.control().getStatus());
-        context.json(new Overview(views.countQueries(), views.listProblems(), history.listSamples()));
+        context.json(new Overview(
+                views.countQueries(),
+                Stream.concat(views.listProblems().stream(), views.listDelays().stream())
+                        .toList(),
+                history.listSamples()));
     }
 
     void sendView(Context context) {

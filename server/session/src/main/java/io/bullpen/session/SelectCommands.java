@@ -1,7 +1,5 @@
 package io.bullpen.session;
 
-import io.bullpen.session.value.BatchPipeline;
-import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.IndexEntry;
 import io.bullpen.catalog.Namespace;
@@ -17,6 +15,7 @@ import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.schema.TableVersion;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.StreamTable;
@@ -41,6 +40,7 @@ import io.bullpen.session.select.OrderedRows;
 import io.bullpen.session.select.PlanOpener;
 import io.bullpen.session.select.UnitedRows;
 import io.bullpen.session.status.StatusViews;
+import io.bullpen.session.value.BatchPipeline;
 import io.bullpen.session.value.MemoryCharge;
 import io.bullpen.session.value.ReadBudget;
 import io.bullpen.session.value.ResultCursor;
@@ -226,7 +226,8 @@ final class SelectCommands {
                 && plan.listNodes().get(1) instanceof WindowAggregateNode groups
                 && BatchPipeline.supportsNode(range.root())) {
             var rangeGroups = (WindowAggregateNode) groups.withInputs(List.of(range.root()));
-            return select.transformPartials(groups, openRange(catalog, range, () -> createReplay(1).openPartials(rangeGroups)), reservation);
+            return select.transformPartials(
+                    groups, openRange(catalog, range, () -> createReplay(1).openPartials(rangeGroups)), reservation);
         }
         PlanOpener opener = input -> openPlan(access, input, inputs, reservation);
         ResultCursor<List<@Nullable Object>> rows = switch (inputs.get(

@@ -1,7 +1,5 @@
 package io.bullpen.session;
 
-import java.util.function.Function;
-import java.util.Optional;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
@@ -13,8 +11,10 @@ import io.bullpen.cluster.control.StatisticsStore;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** A coordinator without workers, whose earliest cut and status the test sets. */
@@ -28,7 +28,7 @@ final class FakeClusterControl implements ClusterControl {
     private final RecentOffsets recentOffsets = new RecentOffsets();
     volatile List<Map<String, OperatorProfile>> profiles = List.of();
     volatile Function<byte[], CompletableFuture<Optional<byte[]>>> scanner = ClusterControl.super::scanOnWorker;
- volatile Runnable afterUpdate = () -> {};
+    volatile Runnable afterUpdate = () -> {};
     volatile Hold lastHold = new Hold.Nothing();
     final Map<Integer, Long> earliestCutsByDataflow = new ConcurrentHashMap<>();
 

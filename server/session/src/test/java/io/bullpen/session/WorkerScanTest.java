@@ -1,22 +1,22 @@
 package io.bullpen.session;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.bullpen.cluster.control.ClusterStatus;
-import java.util.concurrent.CompletableFuture;
+import io.bullpen.data.QueryException;
+import io.bullpen.environment.WorkQueue;
+import io.bullpen.session.read.SegmentScanner;
+import io.bullpen.simulation.Simulator;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
-import io.bullpen.data.QueryException;
 import java.util.Random;
-import io.bullpen.session.read.SegmentScanner;
-import io.bullpen.simulation.Simulator;
-import io.bullpen.data.SqlState;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import io.bullpen.environment.WorkQueue;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** A range has the same result whether the coordinator reads it, or workers read speculative segments of it. */
 class WorkerScanTest extends SessionFixture {
@@ -28,13 +28,23 @@ class WorkerScanTest extends SessionFixture {
     /** Record i is about i ms after 23:55. Some are late, some are invalid, and a few are so far ahead that thousands after them are late. */
     @BeforeEach
     void appendTrades() throws InterruptedException {
-        execute(CREATE_TRADES.replace("ts TIMESTAMP", "id BIGINT, price DECIMAL(12, 2), note VARCHAR, ts TIMESTAMP") + ";" + CREATE_SYMBOLS
+        execute(CREATE_TRADES.replace("ts TIMESTAMP", "id BIGINT, price DECIMAL(12, 2), note VARCHAR, ts TIMESTAMP")
+                + ";" + CREATE_SYMBOLS
                 + "; INSERT INTO symbols VALUES ('S0', 'x', 1), ('S1', 'x', 10), ('S2', 'y', 100)");
         Random random = new Random(1);
         for (int index = 0; index < RECORD_COUNT; index++) {
-            long millis = Simulator.START_EPOCH_MILLIS - 300_000 + index + (index % 30_011 == 0 ? 9000 : -random.nextInt(250));
+            long millis = Simulator.START_EPOCH_MILLIS
+                    - 300_000
+                    + index
+                    + (index % 30_011 == 0 ? 9000 : -random.nextInt(250));
             String price = random.nextInt(20) == 0 ? "null" : random.nextInt(100_000) + ".25";
-            appendValue("trades", index % 2, index % 997 == 0 ? "{" : "{\"symbol\":\"S%d\",\"id\":%d,\"price\":%s,\"note\":\"n%d\",\"ts\":%d}".formatted(random.nextInt(50), index, price, index % 5003, millis));
+            appendValue(
+                    "trades",
+                    index % 2,
+                    index % 997 == 0
+                            ? "{"
+                            : "{\"symbol\":\"S%d\",\"id\":%d,\"price\":%s,\"note\":\"n%d\",\"ts\":%d}"
+                                    .formatted(random.nextInt(50), index, price, index % 5003, millis));
         }
     }
 
@@ -67,14 +77,17 @@ class WorkerScanTest extends SessionFixture {
     void failsAsTheCoordinatorDoes() {
         startWorker(Integer.MAX_VALUE);
         assertThatThrownBy(() -> queryRows("SELECT SUM(1000 / (id / 100 - 2000)) FROM trades WHERE " + RANGE))
-                .isInstanceOf(QueryException.class).hasMessageContaining("division by zero");
-        assertThatThrownBy(() -> queryRows("SELECT COUNT(*) FROM trades WHERE ts < '2027-01-07 23:59:30'")).hasMessageContaining("the result is not final");
+                .isInstanceOf(QueryException.class)
+                .hasMessageContaining("division by zero");
+        assertThatThrownBy(() -> queryRows("SELECT COUNT(*) FROM trades WHERE ts < '2027-01-07 23:59:30'"))
+                .hasMessageContaining("the result is not final");
     }
 
     @Test
     void involvesNoWorkerInASmallRange() throws InterruptedException {
         startWorker(Integer.MAX_VALUE);
-        assertThat(queryRows("SELECT COUNT(*) > 0 FROM trades WHERE ts < '2027-01-07 23:55:20'")).containsExactly("t");
+        assertThat(queryRows("SELECT COUNT(*) > 0 FROM trades WHERE ts < '2027-01-07 23:55:20'"))
+                .containsExactly("t");
         assertThat(requestCounter).hasValue(0);
     }
 
@@ -82,9 +95,12 @@ class WorkerScanTest extends SessionFixture {
     private void startWorker(int failureInterval) {
         var worker = new SegmentScanner(log, 4, InstantSource.system());
         requestCounter.set(0);
-        control.status = new ClusterStatus(List.of(new ClusterStatus.WorkerStatus("w", "w:1", 4, ClusterStatus.State.ACTIVE, false, 0, List.of())));
+        control.status = new ClusterStatus(List.of(
+                new ClusterStatus.WorkerStatus("w", "w:1", 4, ClusterStatus.State.ACTIVE, false, 0, List.of())));
         control.scanner = request -> requestCounter.incrementAndGet() % failureInterval == 0
                 ? CompletableFuture.completedFuture(Optional.empty())
-                : CompletableFuture.completedFuture(Optional.of(worker.scanRecords(request, control.catalog, WorkQueue.ofExecutor(Runnable::run)).join()));
+                : CompletableFuture.completedFuture(
+                        Optional.of(worker.scanRecords(request, control.catalog, WorkQueue.ofExecutor(Runnable::run))
+                                .join()));
     }
 }

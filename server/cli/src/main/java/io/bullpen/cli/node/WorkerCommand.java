@@ -1,7 +1,5 @@
 package io.bullpen.cli.node;
 
-import java.time.InstantSource;
-import io.bullpen.session.read.SegmentScanner;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.worker.Worker;
@@ -10,8 +8,10 @@ import io.bullpen.environment.CpuMeter;
 import io.bullpen.environment.ProcessCpuMeter;
 import io.bullpen.environment.ThreadScheduler;
 import io.bullpen.security.Credentials;
+import io.bullpen.session.read.SegmentScanner;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -95,7 +95,7 @@ public final class WorkerCommand implements Callable<Integer> {
                 id, environment, threadCount, ThreadScheduler::new, cpuMeter, settings, warmUpLimit.toMillis());
         HeapMonitor.monitorHeap(worker.getMemoryAccount());
         worker.setScanner(new SegmentScanner(environment.log(), threadCount, InstantSource.system()));
- worker.start();
+        worker.start();
         return lifecycle.runUntilSignal(
                 "worker %s with %d task threads".formatted(id, threadCount), () -> drainWorker(worker));
     }

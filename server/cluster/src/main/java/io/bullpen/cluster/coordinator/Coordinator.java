@@ -76,7 +76,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     private final StatisticsStore statistics = new StatisticsStore();
     private final RecentOffsets recentOffsets = new RecentOffsets();
     private final WorkerRequests requests;
- private final ScanRequests scans;
+    private final ScanRequests scans;
     private final PauseDetector pauses;
     private final LeaseMonitor lease = new LeaseMonitor();
     private volatile @Nullable Leader leader;
@@ -114,7 +114,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         leaderVerifier = new LeaderVerifier(environment, catalogLog, scope);
         pauses = new PauseDetector(scope);
         requests = new WorkerRequests(environment, scope);
- scans = new ScanRequests(environment, scope);
+        scans = new ScanRequests(environment, scope);
     }
 
     public void start() {
@@ -193,7 +193,8 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     @Override
     public CompletableFuture<Optional<byte[]>> scanOnWorker(byte[] request) {
         return CompletableFuture.completedFuture(getStatus())
-                .thenComposeAsync(status -> scans.sendRequest(status, getCatalog().version(), request), scope);
+                .thenComposeAsync(
+                        status -> scans.sendRequest(status, getCatalog().version(), request), scope);
     }
 
     @Override
@@ -252,7 +253,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
 
     private void onLinkFailure(String address) {
         lease.onLinkFailure(address);
- scans.onLinkFailure(address);
+        scans.onLinkFailure(address);
         Optional.ofNullable(leader).ifPresent(current -> current.onLinkFailure(address));
     }
 

@@ -1,16 +1,16 @@
 package io.bullpen.cluster.coordinator;
 
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.protocol.NodeEnvironment;
+import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.environment.Scope;
 import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.bullpen.cluster.protocol.NodeEnvironment;
-import io.bullpen.cluster.protocol.NodeMessage;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import io.bullpen.environment.Scope;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Sends each scan to the worker that has the fewest unanswered ones per thread. */
 final class ScanRequests {
@@ -34,7 +34,8 @@ final class ScanRequests {
     CompletableFuture<Optional<byte[]>> sendRequest(ClusterStatus status, long catalogVersion, byte[] body) {
         String address = status.workers().stream()
                 .filter(worker -> worker.state() == ClusterStatus.State.ACTIVE)
-                .min(Comparator.comparingDouble(worker -> (listRequestIds(worker.address()).size() + 1.0) / worker.threadCount()))
+                .min(Comparator.comparingDouble(
+                        worker -> (listRequestIds(worker.address()).size() + 1.0) / worker.threadCount()))
                 .map(ClusterStatus.WorkerStatus::address)
                 .orElse(null);
         if (address == null) {

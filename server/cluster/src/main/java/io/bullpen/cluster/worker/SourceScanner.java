@@ -1,8 +1,8 @@
 package io.bullpen.cluster.worker;
 
 import io.bullpen.catalog.Catalog;
-import java.util.concurrent.CompletableFuture;
 import io.bullpen.environment.WorkQueue;
+import java.util.concurrent.CompletableFuture;
 
 /** Reads source records for the statements of the leader. */
 @FunctionalInterface

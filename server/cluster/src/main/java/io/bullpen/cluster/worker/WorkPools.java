@@ -1,12 +1,12 @@
 package io.bullpen.cluster.worker;
 
-import java.util.HashMap;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.WorkPool;
 import io.bullpen.environment.WorkQueue;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,7 +50,8 @@ final class WorkPools {
 
     /** Returns a queue of low weight in the pool of the active tasks. */
     WorkQueue getScanQueue() {
-        return scanQueues.computeIfAbsent(Collections.max(pools, compareLoads()), pool -> pool.createQueue(WorkPool.BACKGROUND_WEIGHT));
+        return scanQueues.computeIfAbsent(
+                Collections.max(pools, compareLoads()), pool -> pool.createQueue(WorkPool.BACKGROUND_WEIGHT));
     }
 
     private Comparator<WorkPool> compareLoads() {

@@ -85,7 +85,8 @@ public final class Worker implements AutoCloseable {
     /** The leader's wall-clock time at its last probe, minus this process's monotonic time. */
     private volatile long leaderClockOffsetMillis = Long.MIN_VALUE / 2;
 
-    private SourceScanner scanner = (_, _, _) -> CompletableFuture.failedFuture(new UnsupportedOperationException("this worker has no scanner"));
+    private SourceScanner scanner = (_, _, _) ->
+            CompletableFuture.failedFuture(new UnsupportedOperationException("this worker has no scanner"));
     private boolean draining;
     private long heartbeatCount;
     private int heartbeatIntervalMillis = NodeEnvironment.computeHeartbeatIntervalMillis(0);
@@ -320,7 +321,9 @@ public final class Worker implements AutoCloseable {
     private void startScan(NodeMessage.ScanRequest request, String leaderAddress) {
         WorkQueue queue = workPools.getScanQueue();
         Catalog known = catalogLog.getCatalog();
-        var _ = (known.version() >= request.catalogVersion() ? CompletableFuture.completedFuture(known) : catalogLog.readToEnd())
+        var _ = (known.version() >= request.catalogVersion()
+                        ? CompletableFuture.completedFuture(known)
+                        : catalogLog.readToEnd())
                 .thenCompose(catalog -> scanner.scanRecords(request.body(), catalog, queue))
                 .whenComplete((reply, failure) -> {
                     if (failure != null) {

@@ -49,27 +49,54 @@ async function fetchTokenHeaders(signal) {
   return { [TOKEN_HEADER]: await response.text().catch(throwConnectionError) };
 }
 
-async function* readMessages(sql, headers, signal) {
-  const response = await sendRequest("sql", { method: "POST", headers, body: sql, signal });
+/** Yields the messages of a response, and throws its error. `parseLine` returns the JSON of a line, or "" if it has none. */
+async function* readMessages(response, parseLine) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   const readChunk = () => reader.read().catch(throwConnectionError);
   let incompleteLine = "";
   let pendingStatementCount;
-  for (let chunk = await readChunk(); !chunk.done; chunk = await readChunk()) {
-    const lines = (incompleteLine + chunk.value).split("\n");
-    incompleteLine = lines.pop();
-    for (const line of lines) {
-      const message = line ? JSON.parse(line) : { keepalive: true };
-      if (message.error) {
-        throw Object.assign(new Error(message.error), { position: message.position, isAnswer: true });
+  try {
+    for (let chunk = await readChunk(); !chunk.done; chunk = await readChunk()) {
+      const lines = (incompleteLine + chunk.value).split("\n");
+      incompleteLine = lines.pop();
+      for (const json of lines.map(parseLine)) {
+        const message = json ? JSON.parse(json) : { keepalive: true };
+        if (message.error) {
+          throw Object.assign(new Error(message.error), { position: message.position, isAnswer: true });
+        }
+        pendingStatementCount = message.statementCount ?? pendingStatementCount - (message.tag ? 1 : 0);
+        yield message;
       }
-      pendingStatementCount = message.statementCount ?? pendingStatementCount - (message.tag ? 1 : 0);
-      yield message;
     }
+  } finally {
+    reader.cancel().catch(() => {});
   }
   // A coordinator that shuts down can end the response normally.
   if (pendingStatementCount !== 0) {
     throwConnectionError();
+  }
+}
+
+/** Yields the server-sent events of a subscription from `position`. Unlike an EventSource, a fetch shows keepalives and refusals. */
+async function* followSubscription({ sql, position }, signal) {
+  const parseEvent = (line) => (line.startsWith("data: ") ? line.slice("data: ".length) : "");
+  while (true) {
+    try {
+      const headers = { "Last-Event-ID": position };
+      const response = await sendRequest("subscribe", { method: "POST", headers, body: sql, signal });
+      for await (const message of readMessages(response, parseEvent)) {
+        position = message.rows?.at(-1)?.at(-1) ?? position;
+        yield message;
+      }
+      throwConnectionError();
+    } catch (error) {
+      if (!(error instanceof ConnectionError)) {
+        // The error's position refers to `sql`, and not to the user's script.
+        throw Object.assign(new Error(error.message), { isAnswer: true });
+      }
+      yield { interruption: error.message };
+      await new Promise((resolve) => setTimeout(resolve, RESUME_DELAY_MILLIS));
+    }
   }
 }
 
@@ -79,27 +106,18 @@ async function* readMessages(sql, headers, signal) {
  * `isAnswer` if the coordinator reported it, so that no later statement has run.
  */
 export async function* executeSql(script, signal) {
+  const headers = await fetchTokenHeaders(signal);
+  const response = await sendRequest("sql", { method: "POST", headers, body: script, signal });
   let subscription;
-  while (true) {
-    // The line break ends a comment in the filter.
-    const sql = subscription ? `${subscription.sql}\nFROM '${subscription.position}'` : script;
-    try {
-      const headers = subscription ? {} : await fetchTokenHeaders(signal);
-      for await (const message of readMessages(sql, headers, signal)) {
-        subscription = message.subscription ?? subscription;
-        if (subscription && message.rows?.length > 0) {
-          subscription.position = message.rows.at(-1).at(-1);
-        }
-        yield message;
-      }
-      return subscription && throwConnectionError();
-    } catch (error) {
-      if (!subscription || !(error instanceof ConnectionError)) {
-        throw sql === script ? error : new Error(error.message);
-      }
-      yield { interruption: error.message };
-      await new Promise((resolve) => setTimeout(resolve, RESUME_DELAY_MILLIS));
+  for await (const message of readMessages(response, (line) => line)) {
+    yield message;
+    subscription = message.subscription;
+    if (subscription) {
+      break;
     }
+  }
+  if (subscription) {
+    yield* followSubscription(subscription, signal);
   }
 }
 

@@ -1,5 +1,5 @@
 import { fetchJson, quoteIdentifier } from "./api.js";
-import { createBlock, createCard, createElement } from "./dom.js";
+import { createBlock, createCard, createElement, createFilter } from "./dom.js";
 
 const CREATE_STREAM_SQL = `CREATE TABLE trades (
   symbol VARCHAR, price DECIMAL(18, 4), trade_time TIMESTAMP(6),
@@ -15,7 +15,14 @@ export function createCatalogPanel(onChoose) {
   const examples = createBlock("toolbar");
   const list = createBlock("scroll relations");
   const createButton = (title, sql) => createElement("button", { onclick: () => onChoose(sql) }, title);
+  const filter = createFilter("Filter by name or kind", applyFilter);
   let shownJson;
+
+  function applyFilter() {
+    for (const details of list.querySelectorAll("details")) {
+      details.hidden = !filter.matchesText(details.firstChild.textContent);
+    }
+  }
 
   function createDetails({ name, kind, columns }) {
     const id = `relation-${name}`;
@@ -29,7 +36,11 @@ export function createCatalogPanel(onChoose) {
   }
 
   return {
-    element: createBlock("stack", createCard("Examples", examples), createCard("Tables, views and queries", list)),
+    element: createBlock(
+      "stack",
+      createCard("Examples", examples),
+      createCard("Tables, views and queries", createBlock("toolbar", filter.element), list),
+    ),
     async loadRelations(signal) {
       const relations = await fetchJson("relations", signal);
       const json = JSON.stringify(relations);
@@ -39,7 +50,8 @@ export function createCatalogPanel(onChoose) {
       shownJson = json;
       const details = relations.map(createDetails);
       examples.replaceChildren(...listExamples(relations).map(([title, sql]) => createButton(title, sql)));
-      list.replaceChildren(...(details.length > 0 ? details : ["There is no table yet."]));
+      list.replaceChildren(...(details.length > 0 ? details : ["There is no table that you can read."]));
+      applyFilter();
     },
   };
 }

@@ -8,6 +8,7 @@ import {
   describeTimeColumn,
   findTimeIndex,
   groupPoints,
+  identifiesRows,
   isDefaultKey,
 } from "./results.js";
 
@@ -15,6 +16,8 @@ const MAX_ROW_COUNT = 10_000;
 const MAX_TABLE_ROW_COUNT = 500;
 const MAX_FINITE_TABLE_ROW_COUNT = 1000;
 const SCROLL_TOLERANCE_PIXELS = 20;
+const MIN_LIVE_TABLE_PIXELS = 160;
+const BOTTOM_MARGIN_PIXELS = 32;
 
 /** The last result of a script, as a table or a chart: the last rows of a subscription, or else the first rows. */
 export class ResultView {
@@ -25,7 +28,11 @@ export class ResultView {
   #live = false;
   /** One of "running", "complete" and "incomplete". */
   #state = "complete";
+  #origin = "";
+  #precedesFailure = false;
   #keyIndexes = new Set();
+  /** The default keys that the user has not confirmed, and that the rows may still show to be row IDs. */
+  #assumedKeyIndexes = new Set();
   #numericIndexes = [];
   #keyColumns = createElement("span", { hidden: true });
   #mode = this.#createSelect("Display", "Table", "Line chart", "Candlestick chart");
@@ -50,7 +57,10 @@ export class ResultView {
     this.endResult(true);
   }
 
-  startResult(columns, live) {
+  startResult(columns, live, origin = "") {
+    this.#origin = origin;
+    this.#precedesFailure = false;
+    this.#table.style.maxHeight = "";
     this.#state = "running";
     this.#live = live;
     this.#columns = columns;
@@ -65,6 +75,7 @@ export class ResultView {
         index !== timeIndex && columns[index].type !== "TIMESTAMP" && columns[index].name !== "bullpen_position",
     );
     this.#keyIndexes = new Set(indexes.filter((index) => isDefaultKey(columns, index)));
+    this.#assumedKeyIndexes = new Set(this.#keyIndexes);
     this.#keyColumns.replaceChildren("Key columns:", ...indexes.map((index) => this.#createKeyCheckbox(index)));
     this.#numericIndexes = indexes.filter((index) => isNumeric(columns[index]));
     this.#valueColumn.replaceChildren(...this.#numericIndexes.map((index) => new Option(columns[index].name)));
@@ -78,6 +89,13 @@ export class ResultView {
       this.#changed = true;
       this.renderChanges();
     }
+  }
+
+  /** Marks a complete result as that of a statement before the failed one. */
+  reportFailure() {
+    this.#precedesFailure = this.#state === "complete" && this.#columns.length > 0;
+    this.#changed = true;
+    this.renderChanges();
   }
 
   appendRows(rows) {
@@ -96,13 +114,21 @@ export class ResultView {
     this.#valueColumn.hidden = this.#mode.value !== "Line chart";
     this.#keyColumns.hidden = this.#chart.hidden;
     const notes = this.#chart.hidden ? [this.#renderTable()] : this.#renderChart();
-    this.#summary.className = this.#state === "incomplete" ? "warning" : "muted";
-    this.#summary.textContent = [`Rows: ${formatCount(this.#totalRowCount)}.`, this.#describeState(), ...notes]
+    this.#summary.className = this.#state === "incomplete" || this.#precedesFailure ? "warning" : "muted";
+    this.#summary.textContent = [
+      `Rows: ${formatCount(this.#totalRowCount)}.`,
+      this.#describeState(),
+      ...notes,
+      this.#origin,
+    ]
       .filter(Boolean)
       .join(" ");
   }
 
   #describeState() {
+    if (this.#precedesFailure) {
+      return "A later statement has failed, and these are not its rows.";
+    }
     if (this.#live) {
       return this.#state === "running" ? "" : "The subscription has stopped; later rows are missing.";
     }
@@ -130,6 +156,8 @@ export class ResultView {
     const rows = this.#limitRows(this.#rows, this.#live ? MAX_TABLE_ROW_COUNT : MAX_FINITE_TABLE_ROW_COUNT);
     updateChildren(this.#table, createResultTable(this.#columns, rows));
     if (this.#live) {
+      const freePixels = innerHeight - (this.#table.getBoundingClientRect().top + scrollY) - BOTTOM_MARGIN_PIXELS;
+      this.#table.style.maxHeight = `${Math.max(MIN_LIVE_TABLE_PIXELS, freePixels)}px`;
       this.#table.scrollTop = this.#table.scrollHeight;
     }
     return this.#describeLimit("The table shows", rows.length);
@@ -137,6 +165,12 @@ export class ResultView {
 
   #renderChart() {
     try {
+      for (const index of this.#assumedKeyIndexes) {
+        if (identifiesRows(this.#columns, this.#rows, index)) {
+          this.#toggleKey(index);
+          this.#keyColumns.querySelector(`input[value="${index}"]`).checked = false;
+        }
+      }
       const keyIndexes = [...this.#columns.keys()].filter((index) => this.#keyIndexes.has(index));
       const pointsByKey = groupPoints(this.#columns, this.#rows, keyIndexes);
       const { notes, ...option } =
@@ -161,14 +195,24 @@ export class ResultView {
     this.renderChanges();
   }
 
+  #toggleKey(index) {
+    this.#assumedKeyIndexes.delete(index);
+    if (!this.#keyIndexes.delete(index)) {
+      this.#keyIndexes.add(index);
+    }
+  }
+
   #createKeyCheckbox(index) {
     const onchange = () => {
-      if (!this.#keyIndexes.delete(index)) {
-        this.#keyIndexes.add(index);
-      }
+      this.#toggleKey(index);
       this.#redrawResult();
     };
-    const checkbox = createElement("input", { type: "checkbox", checked: this.#keyIndexes.has(index), onchange });
+    const checkbox = createElement("input", {
+      type: "checkbox",
+      value: index,
+      checked: this.#keyIndexes.has(index),
+      onchange,
+    });
     return createElement("label", {}, " ", checkbox, this.#columns[index].name);
   }
 

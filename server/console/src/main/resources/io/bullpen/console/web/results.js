@@ -4,6 +4,7 @@ import { createElement, createTable, formatCount } from "./dom.js";
 
 const MAX_SERIES_COUNT = 12;
 const MAX_CANDLE_COUNT = 200;
+const MILLIS_PER_DAY = 86_400_000;
 
 /** In the order in which the chart library expects the values. */
 const CANDLE_WORDS = ["open", "close", "low", "high"];
@@ -24,6 +25,24 @@ export function isDefaultKey(columns, index) {
     return /(^|_)(id|key)$/i.test(name) ? index < lastNumericIndex : index < timeIndex && timeIndex < lastNumericIndex;
   }
   return type === "VARCHAR" || (type === "DATE" && index !== findTimeIndex(columns));
+}
+
+/** Returns true if the column at `index` is a number like `trade_id`, which differs in every row, although their times differ too. */
+export function identifiesRows(columns, rows, index) {
+  const countValues = (columnIndex) => new Set(rows.map((row) => row[columnIndex])).size;
+  return (
+    isNumeric(columns[index]) &&
+    rows.length > 2 &&
+    countValues(index) === rows.length &&
+    2 * countValues(findTimeIndex(columns)) > rows.length
+  );
+}
+
+/** Returns a function from a time to its label, which has the date unless all `times` lie within 24 hours. */
+function createTimeFormatter(columns, times) {
+  const spansDays = Math.max(...times) - Math.min(...times) >= MILLIS_PER_DAY;
+  const [start, end] = columns[findTimeIndex(columns)].type === "DATE" ? [0, 10] : spansDays ? [0, 16] : [11, 19];
+  return (epochMillis) => new Date(epochMillis).toISOString().slice(start, end).replace("T", " ");
 }
 
 export function findTimeIndex(columns) {
@@ -64,9 +83,10 @@ function listPointNotes(pointsByKey, keys, valueIndexes) {
   const nonFiniteCount = countPoints(({ row }) =>
     valueIndexes.some((index) => !Number.isFinite(Number.parseFloat(row[index]))),
   );
+  const hasLines = [...pointsByKey.values()].some((points) => points.length > 1);
   return [
     keys.length < pointsByKey.size &&
-      `The chart shows ${keys.length} of ${pointsByKey.size} keys; choose keys with WHERE.`,
+      `The chart shows ${keys.length} of ${pointsByKey.size} keys; ${hasLines ? "choose keys with WHERE" : "each has one row, so clear a key column"}.`,
     repeatedCount > 0 &&
       `Rows that repeat a time in their series: ${formatCount(repeatedCount)}; check the key columns.`,
     nonFiniteCount > 0 && `Rows without a finite value are omitted: ${formatCount(nonFiniteCount)}.`,
@@ -89,7 +109,11 @@ export function createLineOption(pointsByKey, columns, valueIndex) {
     ),
   );
   const notes = listPointNotes(pointsByKey, keys, [valueIndex]);
-  return { xAxis: createTimeAxis(), yAxis: { type: "value", scale: true }, series, notes };
+  const times = series.flatMap(({ data }) => data.map(({ value }) => value[0]));
+  const formatTime = createTimeFormatter(columns, times);
+  const minInterval = columns[findTimeIndex(columns)].type === "DATE" ? MILLIS_PER_DAY : undefined;
+  const xAxis = { ...createTimeAxis(), minInterval, axisLabel: { formatter: (time) => ` ${formatTime(time)} ` } };
+  return { xAxis, yAxis: { type: "value", scale: true }, series, notes };
 }
 
 function parseFiniteNumber(text) {
@@ -128,13 +152,13 @@ export function createCandlestickOption(pointsByKey, columns) {
   const [key] = keys;
   const allPoints = pointsByKey.get(key) ?? [];
   const points = allPoints.slice(-MAX_CANDLE_COUNT);
-  const formatTime = ({ epochMillis }) => new Date(epochMillis).toLocaleTimeString("en-GB", { timeZone: "UTC" });
+  const times = points.map((point) => point.epochMillis);
   const data = points.map((point) => ({
     value: indexes.map((index) => parseFiniteNumber(point.row[index])),
     description: describePoint(key, point, columns, indexes),
   }));
   return {
-    xAxis: { type: "category", data: points.map(formatTime) },
+    xAxis: { type: "category", data: times.map(createTimeFormatter(columns, times)) },
     yAxis: { type: "value", scale: true },
     legend: { show: true, right: 0 },
     series: [{ type: "candlestick", name: key, barMaxWidth: 18, data }],

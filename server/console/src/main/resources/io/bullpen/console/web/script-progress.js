@@ -12,7 +12,7 @@ export class ScriptProgress {
 
   recordMessage({ statementCount, subscription, tag }) {
     if (statementCount !== undefined || subscription || tag) {
-      // A resumed subscription is a new request, with a count of its own.
+      // The events of a subscription come from a new request, with a count of its own.
       this.#statementCount ??= statementCount;
       this.#confirmedCount += tag ? 1 : 0;
       this.#subscribed = !tag && (this.#subscribed || Boolean(subscription));

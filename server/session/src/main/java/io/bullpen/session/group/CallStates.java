@@ -30,6 +30,7 @@ final class CallStates {
     private final AggregateDefinition definition;
     private final List<StringInterner> interners;
     private final StateContext context;
+    private final Class<? extends AggregateState> stateClass;
     private final boolean growsWithValues;
     private final ArgumentRow arguments = new ArgumentRow();
     private AggregateState[] states = {};
@@ -56,6 +57,7 @@ final class CallStates {
             domains.add(new ValueDomain(POSITION_TYPE, new StringDictionary()));
         }
         context = new StateContext(domains, call.getConstant(), /* bounded= */ false);
+        stateClass = definition.stateFactory().apply(context).getClass();
     }
 
     int getArgumentCount() {
@@ -74,6 +76,7 @@ final class CallStates {
         Vector first = inputs.length > 0 ? internStrings(0, inputs[0], rowCount) : null;
         Vector second = inputs.length > 1 ? internStrings(1, inputs[1], rowCount) : null;
         boolean readsPositions = call.dependsOnOrder();
+        AggregateState[] selected = selectStates(groupIds, rowCount);
         for (int row = 0; row < rowCount; row++) {
             if (first != null) {
                 if (first.getMark(row) != Vector.PRESENT) {
@@ -89,7 +92,7 @@ final class CallStates {
             } else if (readsPositions) {
                 arguments.setSecond(times[row], sequences[row]);
             }
-            AggregateState state = states[groupIds[row]];
+            AggregateState state = selected[row];
             long previousBytes = measureGrowingState(state);
             state.addRow(arguments);
             stateBytes += measureGrowingState(state) - previousBytes;
@@ -103,8 +106,7 @@ final class CallStates {
     }
 
     void addStates(int[] groupIds, int count, ByteReader source) {
-        for (int index = 0; index < count; index++) {
-            AggregateState state = states[groupIds[index]];
+        for (AggregateState state : selectStates(groupIds, count)) {
             long previousBytes = state.getRetainedBytes();
             state.addFrom(source);
             stateBytes += state.getRetainedBytes() - previousBytes;
@@ -139,6 +141,15 @@ final class CallStates {
 
     long getStringBytes() {
         return interners.stream().mapToLong(StringInterner::getRetainedBytes).sum();
+    }
+
+    /** Reads each state in a loop without dependent branches, so that the cache misses of many groups overlap. */
+    private AggregateState[] selectStates(int[] groupIds, int count) {
+        AggregateState[] selected = new AggregateState[count];
+        for (int index = 0; index < count; index++) {
+            selected[index] = stateClass.cast(states[groupIds[index]]);
+        }
+        return selected;
     }
 
     private long measureGrowingState(AggregateState state) {

@@ -1,9 +1,9 @@
 package io.bullpen.session.read;
 
-import io.bullpen.cluster.control.ClusterControl;
 import static io.bullpen.data.SaturatingMath.addSaturated;
 
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
@@ -53,7 +53,8 @@ final class OpenEndLimit {
     }
 
     /** Reads {@code sources}, which are in the order of the streams of {@code plan}, once more unless it has no such results. */
-    static LogicalPlan limitPlan(LogicalPlan plan, List<PreviewSource> sources, ClusterControl control, Consumer<String> notices)
+    static LogicalPlan limitPlan(
+            LogicalPlan plan, List<PreviewSource> sources, ClusterControl control, Consumer<String> notices)
             throws InterruptedException {
         if (plan.listNodes().stream().noneMatch(node -> node instanceof GapFillNode || awaitsMatches(node))) {
             return plan;

@@ -1,6 +1,5 @@
 package io.bullpen.session.read;
 
-import java.util.function.ObjIntConsumer;
 import io.bullpen.data.Position;
 import io.bullpen.data.Vector;
 import io.bullpen.dataflow.graph.TaskGraph;
@@ -11,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.ObjIntConsumer;
 
 /** Decoded source rows that wait in memory for the step that contains them. */
 final class PendingRows implements TaskGraph.SourceRows {

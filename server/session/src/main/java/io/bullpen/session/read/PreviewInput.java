@@ -1,12 +1,12 @@
 package io.bullpen.session.read;
 
-import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.source.PartitionWatermark;
+import io.bullpen.dataflow.source.RecordClassifier;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.table.StreamTable;
 import java.util.List;

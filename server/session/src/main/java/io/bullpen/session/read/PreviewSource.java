@@ -1,17 +1,9 @@
 package io.bullpen.session.read;
 
-import io.bullpen.cluster.control.ClusterControl;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import io.bullpen.plan.logical.LogicalNode;
-import org.jspecify.annotations.Nullable;
-import io.bullpen.plan.logical.ProjectNode;
-import io.bullpen.plan.logical.ScanNode;
-import java.util.Set;
-import io.bullpen.plan.logical.WindowAggregateNode;
 import static io.bullpen.data.SaturatingMath.addSaturated;
 
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.source.SchemaRecorder;
 import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
@@ -22,6 +14,10 @@ import io.bullpen.dataflow.source.RowChunk;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.RecordCursor;
 import io.bullpen.formats.confluent.RegistryClient;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.SequenceLayout;
 import io.bullpen.sql.ValueText;
@@ -31,10 +27,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads offset ranges of a stream into {@link PendingRows}, without the records that a dataflow rejects or finds late. It leaves most
@@ -119,8 +119,20 @@ final class PreviewSource implements AutoCloseable {
 
     private void delegateSegments(ClusterControl control, LogicalNode plan, int maxBytes, Consumer<byte[]> consumer) {
         outputConsumer = consumer;
-        schedule = new SegmentSchedule(control, ranges, (known, offsets) -> new RangeSegment(
-                input.topic().id(), input.topic().offsets(), classifier.getHistory(), input.nowNanos(), requiresAllRecords, plan, times, known, offsets, maxBytes));
+        schedule = new SegmentSchedule(
+                control,
+                ranges,
+                (known, offsets) -> new RangeSegment(
+                        input.topic().id(),
+                        input.topic().offsets(),
+                        classifier.getHistory(),
+                        input.nowNanos(),
+                        requiresAllRecords,
+                        plan,
+                        times,
+                        known,
+                        offsets,
+                        maxBytes));
     }
 
     PendingRows getRows() {
@@ -178,7 +190,7 @@ final class PreviewSource implements AutoCloseable {
         }
         try (var scan = new PreviewSource(
                 input, ranges, startPoints, TimeRange.startingAt(Long.MAX_VALUE), requiresAllRecords)) {
-                        scan.delegateRows(control, new ProjectNode(new ScanNode(input.table()), List.of()));
+            scan.delegateRows(control, new ProjectNode(new ScanNode(input.table()), List.of()));
             while (!scan.isFinished()) {
                 if (Thread.interrupted()) {
                     throw new InterruptedException();
@@ -196,18 +208,25 @@ final class PreviewSource implements AutoCloseable {
         long threshold = rows.getByteCount() < READ_AHEAD_BYTES && !isRetry ? Long.MAX_VALUE : computeWatermark();
         IntPredicate selected =
                 partition -> !reader.isFinished(partition) && watermarks[partition].getNanos() <= threshold;
-                if (schedule == null || isRetry || localRecordCount <= MAX_LOCAL_RECORDS) {
+        if (schedule == null || isRetry || localRecordCount <= MAX_LOCAL_RECORDS) {
             fetchLocally(selected, isRetry);
             return;
         }
-        List<SourcePoint> points = IntStream.range(0, ranges.size()).mapToObj(this::getPoint).toList();
-        List<SourcePoint> candidates = points.stream().filter(point -> selected.test(point.partition())).toList();
-        Set<Integer> localPartitions = candidates.stream().filter(schedule::needsLocalRead).map(SourcePoint::partition).collect(Collectors.toSet());
+        List<SourcePoint> points =
+                IntStream.range(0, ranges.size()).mapToObj(this::getPoint).toList();
+        List<SourcePoint> candidates = points.stream()
+                .filter(point -> selected.test(point.partition()))
+                .toList();
+        Set<Integer> localPartitions = candidates.stream()
+                .filter(schedule::needsLocalRead)
+                .map(SourcePoint::partition)
+                .collect(Collectors.toSet());
         if (localPartitions.isEmpty()) {
             schedule.takeResults(points, candidates).forEach(this::applyResult);
             skipFinalPartitions();
         } else {
-            fetchLocally(partition -> localPartitions.contains(partition) && selected.test(partition), /* isRetry= */ false);
+            fetchLocally(
+                    partition -> localPartitions.contains(partition) && selected.test(partition), /* isRetry= */ false);
         }
     }
 
@@ -219,7 +238,8 @@ final class PreviewSource implements AutoCloseable {
         int partition = end.partition();
         outputConsumer.accept(result.output());
         maxTimes[partition] = Math.max(maxTimes[partition], result.maxTimeNanos());
-        watermarks[partition] = input.createWatermark(new SourcePoint(partition, end.offset(), Math.max(end.watermarkNanos(), watermarks[partition].getNanos())));
+        watermarks[partition] = input.createWatermark(new SourcePoint(
+                partition, end.offset(), Math.max(end.watermarkNanos(), watermarks[partition].getNanos())));
         reader.seekPartition(partition, end.offset());
     }
 
@@ -234,7 +254,7 @@ final class PreviewSource implements AutoCloseable {
         int previousPartition = -1;
         for (RecordCursor record = reader.readRecord(); record != null; record = reader.readRecord()) {
             int partition = reader.getPartition();
-                        localRecordCount++;
+            localRecordCount++;
             if (deferredOffsets.containsKey(partition)) {
                 continue;
             }

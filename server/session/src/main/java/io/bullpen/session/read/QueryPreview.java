@@ -67,7 +67,7 @@ public final class QueryPreview implements ResultCursor<List<@Nullable Object>> 
         try {
             dataflow = new LocalDataflow(
                     OpenEndLimit.limitPlan(filtered, sources, control, notices), startNanos, control.getCatalog());
- sources.forEach(source -> source.delegateRows(control, filtered.root()));
+            sources.forEach(source -> source.delegateRows(control, filtered.root()));
         } catch (InterruptedException | RuntimeException e) {
             sources.forEach(PreviewSource::close);
             throw e;

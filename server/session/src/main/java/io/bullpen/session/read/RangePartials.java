@@ -1,12 +1,12 @@
 package io.bullpen.session.read;
 
-import java.util.ArrayList;
-import io.bullpen.data.ByteSlice;
 import io.bullpen.cluster.control.ClusterControl;
-import java.util.List;
+import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.QuotaBackoff;
-import io.bullpen.session.value.ResultCursor;
 import io.bullpen.plan.logical.WindowAggregateNode;
+import io.bullpen.session.value.ResultCursor;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The partial results of an aggregation over a time range, from the workers and from the records that the coordinator reads. */
 final class RangePartials implements ResultCursor<ByteSlice> {

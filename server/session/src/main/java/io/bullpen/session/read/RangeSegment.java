@@ -1,17 +1,17 @@
 package io.bullpen.session.read;
 
-import io.bullpen.data.ByteSlice;
-import io.bullpen.plan.table.ColumnSource;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.catalog.Json;
-import java.util.List;
-import io.bullpen.plan.logical.LogicalNode;
-import org.jspecify.annotations.Nullable;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.PathStep;
 import io.bullpen.plan.table.SchemaHistory;
-import io.bullpen.catalog.SourcePoint;
-import io.bullpen.data.SqlState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive records of one partition, which a worker reads for a statement.
@@ -43,7 +43,14 @@ record RangeSegment(
      * @param fill the used share of {@link RangeSegment#maxBytes} or of the worker's memory for one scan, whichever is higher
      * @param error the first evaluation error, which ends the output
      */
-    record Result(long startWatermarkNanos, SourcePoint end, long minTimeNanos, long maxTimeNanos, double fill, byte[] output, @Nullable Failure error) {
+    record Result(
+            long startWatermarkNanos,
+            SourcePoint end,
+            long minTimeNanos,
+            long maxTimeNanos,
+            double fill,
+            byte[] output,
+            @Nullable Failure error) {
         static Result decodeResult(byte[] bytes) {
             return JSON.decodeValue(ByteSlice.of(bytes), Result.class);
         }
@@ -54,7 +61,8 @@ record RangeSegment(
 
         /** Returns true if the same records are late for a reader that has {@code watermarkNanos} at the start of the segment. */
         boolean isValidFor(long watermarkNanos) {
-            return startWatermarkNanos == watermarkNanos || (startWatermarkNanos < watermarkNanos && minTimeNanos >= watermarkNanos);
+            return startWatermarkNanos == watermarkNanos
+                    || (startWatermarkNanos < watermarkNanos && minTimeNanos >= watermarkNanos);
         }
     }
 

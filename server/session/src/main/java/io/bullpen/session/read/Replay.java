@@ -1,7 +1,5 @@
 package io.bullpen.session.read;
 
-import io.bullpen.data.ByteSlice;
-import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
@@ -9,6 +7,7 @@ import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
@@ -22,6 +21,7 @@ import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.ProjectNode;
+import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.session.value.ResultCursor;
@@ -143,7 +143,11 @@ public final class Replay {
             return List::of;
         }
         reportOpenEnd(times);
-        return new RangePartials(openSource(groups.findStream(), times, null), control, (WindowAggregateNode) KeyPushdown.pushFilters(groups), new QuotaBackoff(log));
+        return new RangePartials(
+                openSource(groups.findStream(), times, null),
+                control,
+                (WindowAggregateNode) KeyPushdown.pushFilters(groups),
+                new QuotaBackoff(log));
     }
 
     /** Returns the time of the last evaluation error of {@code node} before {@code endNanos}, or {@code Long.MIN_VALUE}. */
@@ -211,7 +215,7 @@ public final class Replay {
             for (StreamTable table : plan.getStreams()) {
                 sources.add(openSource(table, Objects.requireNonNull(timesByStream.get(table.name())), origin));
                 sources.getLast().delegateRows(control, plan.root());
- sources.getLast().acceptLateRecords(getLateRecords(table.name()), maxMebibytes);
+                sources.getLast().acceptLateRecords(getLateRecords(table.name()), maxMebibytes);
             }
             LocalDataflow dataflow = LocalDataflow.createForReplay(
                     outputTimes.hasEnd() ? plan : OpenEndLimit.limitPlan(plan, sources, control, notices),

@@ -1,35 +1,35 @@
 package io.bullpen.session.read;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.bullpen.session.value.BatchPipeline;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
-import io.bullpen.plan.expression.Call;
-import java.util.stream.Collectors;
 import io.bullpen.data.Column;
+import io.bullpen.data.SqlType;
+import io.bullpen.data.Vector;
+import io.bullpen.dataflow.source.RowChunk;
+import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
-import io.bullpen.plan.logical.FilterNode;
-import io.bullpen.session.group.GroupTable;
-import java.util.List;
 import io.bullpen.plan.expression.Literal;
-import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.expression.NamedExpression;
-import org.jspecify.annotations.Nullable;
-import java.util.function.ObjIntConsumer;
-import io.bullpen.plan.logical.ProjectNode;
-import io.bullpen.dataflow.source.RowChunk;
 import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.ScanNode;
-import java.util.Set;
-import io.bullpen.data.SqlType;
-import io.bullpen.plan.table.StreamTable;
-import io.bullpen.data.Vector;
-import io.bullpen.runtime.state.VectorCodec;
 import io.bullpen.plan.logical.WindowAggregateNode;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.runtime.state.VectorCodec;
+import io.bullpen.session.group.GroupTable;
+import io.bullpen.session.value.BatchPipeline;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reduces source rows to what the coordinator needs. The plan is an aggregation or a projection over a {@link BatchPipeline}.
@@ -51,11 +51,18 @@ final class SegmentOutput {
         if (plan instanceof WindowAggregateNode node) {
             GroupTable target = new GroupTable(node);
             groups = target;
-            pipeline = BatchPipeline.createPipeline(node.input(), GroupTable.listInputs(node), (inputs, rowCount) ->
-                    target.addRows(inputs, rowCount, inputs[inputs.length - 2].getWords(), inputs[inputs.length - 1].getWords()));
+            pipeline = BatchPipeline.createPipeline(
+                    node.input(),
+                    GroupTable.listInputs(node),
+                    (inputs, rowCount) -> target.addRows(
+                            inputs,
+                            rowCount,
+                            inputs[inputs.length - 2].getWords(),
+                            inputs[inputs.length - 1].getWords()));
         } else {
             groups = null;
-            pipeline = BatchPipeline.createPipeline(plan, NamedExpression.toReferences(((ProjectNode) plan).columns()), this::writeRows);
+            pipeline = BatchPipeline.createPipeline(
+                    plan, NamedExpression.toReferences(((ProjectNode) plan).columns()), this::writeRows);
         }
     }
 
@@ -65,30 +72,40 @@ final class SegmentOutput {
         collectReaders(root, table.name(), readers);
         List<Expression> reads = new ArrayList<>();
         List<Expression> conjuncts = new ArrayList<>();
-        boolean isInfallible = readers.stream().filter(ScanNode.class::isInstance).count() == 1;
+        boolean isInfallible =
+                readers.stream().filter(ScanNode.class::isInstance).count() == 1;
         for (LogicalNode reader : readers) {
             switch (reader) {
                 case ScanNode _ -> {}
                 case FilterNode filter -> {
                     reads.add(filter.predicate());
                     if (isInfallible) {
-                        Expressions.splitConjuncts(filter.predicate()).stream().filter(conjunct -> !Expressions.canFail(conjunct)).forEach(conjuncts::add);
+                        Expressions.splitConjuncts(filter.predicate()).stream()
+                                .filter(conjunct -> !Expressions.canFail(conjunct))
+                                .forEach(conjuncts::add);
                     }
                     isInfallible &= !Expressions.canFail(filter.predicate());
                 }
                 case ProjectNode project -> project.columns().forEach(column -> reads.add(column.expression()));
                 case WindowAggregateNode aggregate -> reads.addAll(GroupTable.listInputs(aggregate));
-                default -> table.columns().forEach(column -> reads.add(new ColumnReference(column.name(), column.type())));
+                default ->
+                    table.columns().forEach(column -> reads.add(new ColumnReference(column.name(), column.type())));
             }
         }
         // Another operand of an AND can still fail if these are NULL.
-        Expression predicate = new Call(ScalarFunction.COALESCE, List.of(Expressions.combineConjuncts(conjuncts), Literal.of(true, SqlType.BOOLEAN)), SqlType.BOOLEAN);
-        Set<String> names = Expressions.collectColumns(reads).stream().map(ColumnReference::name).collect(Collectors.toSet());
+        Expression predicate = new Call(
+                ScalarFunction.COALESCE,
+                List.of(Expressions.combineConjuncts(conjuncts), Literal.of(true, SqlType.BOOLEAN)),
+                SqlType.BOOLEAN);
+        Set<String> names = Expressions.collectColumns(reads).stream()
+                .map(ColumnReference::name)
+                .collect(Collectors.toSet());
         return new ProjectNode(
                 new FilterNode(new ScanNode(table), isInfallible ? Expressions.combineConjuncts(conjuncts) : predicate),
                 table.columns().stream()
                         .filter(column -> names.contains(column.name()))
-                        .map(column -> new NamedExpression(column.name(), new ColumnReference(column.name(), column.type())))
+                        .map(column ->
+                                new NamedExpression(column.name(), new ColumnReference(column.name(), column.type())))
                         .toList());
     }
 
@@ -115,7 +132,8 @@ final class SegmentOutput {
             staged.reset(rowCount, staged);
             Vector[] columns = staged.getColumns();
             Arrays.stream(columns).forEach(column -> Arrays.fill(column.useMarks(), 0, rowCount, Vector.NULL));
-            plan.columns().forEach(column -> VectorCodec.readRows(source, columns[names.indexOf(column.name())], rowCount));
+            plan.columns()
+                    .forEach(column -> VectorCodec.readRows(source, columns[names.indexOf(column.name())], rowCount));
             VectorCodec.readRows(source, columns[table.timeColumnIndex()], rowCount);
             VectorCodec.readRows(source, columns[names.size()], rowCount);
             for (int row = 0; row < rowCount; row++) {
@@ -149,7 +167,8 @@ final class SegmentOutput {
         for (Vector column : columns) {
             VectorCodec.writeRows(batch, column, rowCount);
         }
-        int rowBytes = Math.max(batch.getLength() / rowCount, Long.BYTES * (table.columns().size() + 1));
+        int rowBytes = Math.max(
+                batch.getLength() / rowCount, Long.BYTES * (table.columns().size() + 1));
         encodedRows.writeVarint(rowCount);
         encodedRows.writeVarint(rowBytes);
         encodedRows.writeBytes(batch.getArray(), 0, batch.getLength());

@@ -1,21 +1,23 @@
 package io.bullpen.session.read;
 
 import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.Vector;
+import io.bullpen.dataflow.source.PartitionWatermark;
+import io.bullpen.dataflow.source.RecordClassifier;
+import io.bullpen.dataflow.source.RowChunk;
 import io.bullpen.environment.log.FetchedRecords;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.PartitionFetch;
+import io.bullpen.environment.log.ReadPosition;
+import io.bullpen.environment.log.RecordCursor;
+import io.bullpen.plan.logical.WindowAggregateNode;
+import io.bullpen.plan.table.SequenceLayout;
+import io.bullpen.plan.table.StreamTable;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import io.bullpen.environment.log.PartitionFetch;
-import io.bullpen.dataflow.source.PartitionWatermark;
-import io.bullpen.data.QueryException;
-import io.bullpen.environment.log.ReadPosition;
-import io.bullpen.dataflow.source.RecordClassifier;
-import io.bullpen.environment.log.RecordCursor;
-import io.bullpen.dataflow.source.RowChunk;
-import io.bullpen.plan.table.SequenceLayout;
-import io.bullpen.catalog.SourcePoint;
-import io.bullpen.plan.table.StreamTable;
 
 /** A worker's pass over one {@link RangeSegment}. It has no thread: the caller alternates between its fetches and {@link #consumeRecords}. */
 final class SegmentScan {
@@ -28,8 +30,8 @@ final class SegmentScan {
     private static final int MAX_FETCH_BYTES = 1 << 20;
     private static final int TYPICAL_RECORD_BYTES = 64;
 
-/** The memory of groups divided by their encoded size. */
-private static final int GROUP_EXPANSION = 8;
+    /** The memory of groups divided by their encoded size. */
+    private static final int GROUP_EXPANSION = 8;
 
     private final RangeSegment segment;
     private final StreamTable table;
@@ -40,14 +42,13 @@ private static final int GROUP_EXPANSION = 8;
     private final SequenceLayout sequences;
     private final SegmentOutput output;
     private final RowChunk batch;
-    
+
     /** Holds the rows of one record, if that can have several. */
     private final @Nullable RowChunk stagedChunk;
 
-
     private long nextOffset;
     private boolean hasStarted;
- private boolean isOutputComplete;
+    private boolean isOutputComplete;
     private long startWatermarkNanos;
     private long minTimeNanos = Long.MAX_VALUE;
     private long maxTimeNanos = Long.MIN_VALUE;
@@ -55,10 +56,13 @@ private static final int GROUP_EXPANSION = 8;
 
     SegmentScan(RangeSegment segment, LogService log, Catalog catalog, long maxBytes) {
         this.segment = segment;
-        this.maxBytes = Math.min(maxBytes, (long) segment.maxBytes() * (segment.plan() instanceof WindowAggregateNode ? GROUP_EXPANSION : 1));
+        this.maxBytes = Math.min(
+                maxBytes,
+                (long) segment.maxBytes() * (segment.plan() instanceof WindowAggregateNode ? GROUP_EXPANSION : 1));
         table = segment.plan().findStream();
         partition = segment.known().partition();
-        var topic = new Topic(log, table.topic(), segment.topicId(), /* logAppendTime= */ false, segment.topicOffsets());
+        var topic =
+                new Topic(log, table.topic(), segment.topicId(), /* logAppendTime= */ false, segment.topicOffsets());
         PreviewInput input = PreviewInput.createForCurrentTopic(topic, table, catalog, segment.nowNanos());
         classifier = input.createClassifier();
         classifier.setHistory(segment.schemas());
@@ -76,7 +80,10 @@ private static final int GROUP_EXPANSION = 8;
                 new LogPartition(table.topic(), partition),
                 segment.topicId(),
                 nextOffset,
-                Math.clamp((segment.offsets().end() - nextOffset) * TYPICAL_RECORD_BYTES, MIN_FETCH_BYTES, MAX_FETCH_BYTES),
+                Math.clamp(
+                        (segment.offsets().end() - nextOffset) * TYPICAL_RECORD_BYTES,
+                        MIN_FETCH_BYTES,
+                        MAX_FETCH_BYTES),
                 ReadPosition.UNKNOWN_EPOCH,
                 segment.requiresAllRecords(),
                 /* includesUncommitted= */ false,
@@ -107,7 +114,8 @@ private static final int GROUP_EXPANSION = 8;
                 new SourcePoint(partition, nextOffset, watermark.getNanos()),
                 minTimeNanos,
                 maxTimeNanos,
-                Math.max((double) output.getUsedBytes() / maxBytes, (double) bytes.length / segment.maxBytes()), bytes,
+                Math.max((double) output.getUsedBytes() / maxBytes, (double) bytes.length / segment.maxBytes()),
+                bytes,
                 error);
     }
 
@@ -119,11 +127,14 @@ private static final int GROUP_EXPANSION = 8;
         }
         Vector[] columns = stagedChunk == null ? batch.getColumns() : stagedChunk.beginStaging(batch);
         int firstRow = stagedChunk == null ? batch.getRowCount() : 0;
-        RecordClassifier.Kind kind = watermark.applyRecord(classifier.classifyRecord(partition, record, columns, firstRow), record, classifier);
+        RecordClassifier.Kind kind = watermark.applyRecord(
+                classifier.classifyRecord(partition, record, columns, firstRow), record, classifier);
         if (kind == RecordClassifier.Kind.ROW && hasStarted) {
             addRows(record, columns[table.timeColumnIndex()].getWords(), firstRow);
         }
-        return kind != RecordClassifier.Kind.UNKNOWN_SCHEMA && kind != RecordClassifier.Kind.EARLY && kind != RecordClassifier.Kind.UNDECIDED;
+        return kind != RecordClassifier.Kind.UNKNOWN_SCHEMA
+                && kind != RecordClassifier.Kind.EARLY
+                && kind != RecordClassifier.Kind.UNDECIDED;
     }
 
     private void noteStart() {

@@ -1,16 +1,16 @@
 package io.bullpen.session.read;
 
-import java.util.ArrayDeque;
 import io.bullpen.catalog.Catalog;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.time.InstantSource;
-import java.util.List;
-import io.bullpen.environment.log.LogReader;
-import io.bullpen.environment.log.LogService;
-import java.util.Queue;
 import io.bullpen.cluster.worker.SourceScanner;
 import io.bullpen.environment.WorkQueue;
+import io.bullpen.environment.log.LogReader;
+import io.bullpen.environment.log.LogService;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** Runs the {@link SegmentScan}s of one worker. Each fetch is decoded by one work item, so a scan holds no thread while it waits. */
 public final class SegmentScanner implements SourceScanner {
@@ -46,13 +46,17 @@ public final class SegmentScanner implements SourceScanner {
         // The oldest scan runs first, because its statement waits for it.
         Executor executor = item -> queue.executeItem(deadlineMillis, item);
         long maxBytes = Runtime.getRuntime().maxMemory() / HEAP_DIVISOR / maxScanCount;
-        return acquireReader().thenCompose(reader -> CompletableFuture.supplyAsync(() -> new SegmentScan(RangeSegment.decodeSegment(request), log, catalog, maxBytes), executor)
-                .thenCompose(scan -> continueScan(scan, reader, executor, deadlineMillis))
-                .whenComplete((_, _) -> releaseReader(reader)));
+        return acquireReader()
+                .thenCompose(reader -> CompletableFuture.supplyAsync(
+                                () -> new SegmentScan(RangeSegment.decodeSegment(request), log, catalog, maxBytes),
+                                executor)
+                        .thenCompose(scan -> continueScan(scan, reader, executor, deadlineMillis))
+                        .whenComplete((_, _) -> releaseReader(reader)));
     }
 
     /** The coordinator repeats a failed fetch itself, and reports its error. */
-    private CompletableFuture<byte[]> continueScan(SegmentScan scan, LogReader reader, Executor executor, long deadlineMillis) {
+    private CompletableFuture<byte[]> continueScan(
+            SegmentScan scan, LogReader reader, Executor executor, long deadlineMillis) {
         return reader.fetch(List.of(scan.createFetch()), FETCH_WAIT_MILLIS)
                 .handleAsync((fetched, failure) -> failure == null && scan.consumeRecords(fetched.getFirst()), executor)
                 .thenCompose(continues -> continues && clock.millis() < deadlineMillis && !log.isFetchQuotaExceeded()

@@ -1,5 +1,6 @@
 package io.bullpen.session.status;
 
+import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.RecordCounts;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ public final class DataflowProgress {
     private static final int RECORDS_PER_TOLERATED_LOSS = 100;
 
     private static final int MAX_TAKEOVER_LAG_MILLIS = 2000;
+    private static final int MIN_REPORTED_DELAY_MILLIS = 5000;
 
     private final DataflowEntry dataflow;
     private final List<TaskStatus> tasks;
@@ -126,6 +129,20 @@ public final class DataflowProgress {
                 : Math.max(0, status.epochMillis() - TimeUnit.NANOSECONDS.toMillis(committedNanos));
     }
 
+    /** Returns by how much the latency exceeds the allowed lateness, if the output advances but that is far more than a step and a commit. */
+    OptionalLong findDelayMillis(Catalog catalog) {
+        Long latencyMillis = computeLatencyMillis();
+        if (latencyMillis == null || getState() != State.RUNNING) {
+            return OptionalLong.empty();
+        }
+        long latenessNanos = dataflow.listTables().stream()
+                .mapToLong(table -> catalog.getStream(table).table().latenessNanos())
+                .max()
+                .orElse(0);
+        long delayMillis = latencyMillis - TimeUnit.NANOSECONDS.toMillis(latenessNanos);
+        return delayMillis >= MIN_REPORTED_DELAY_MILLIS ? OptionalLong.of(delayMillis) : OptionalLong.empty();
+    }
+
     /** Returns the event time below which all output is committed, or {@code Long.MIN_VALUE} if that is unknown. */
     public long getCommittedNanos() {
         return hasAllReports()
@@ -166,8 +183,9 @@ public final class DataflowProgress {
             RecentOutcomes worst = Collections.max(
                     outcomes,
                     Comparator.comparingLong(partition -> partition.recent().rejected()));
-            descriptions.add("%d of the last %d records of %s went to its rejected topic (%s)"
-                    .formatted(counts.rejected(), counts.getTotal(), table, worst.lastRejection()));
+            descriptions.add(
+                    "%d of the last %d records of %s went to its rejected topic, which has the reason of each; a recent one was: %s"
+                            .formatted(counts.rejected(), counts.getTotal(), table, worst.lastRejection()));
         }
         if (counts.late() > toleratedCount) {
             descriptions.add("%d of the last %d records of %s went to its late topic"

@@ -98,12 +98,17 @@ public record QueryProgress(Catalog catalog, QueryEntry entry, DataflowProgress 
                 .isPresent();
     }
 
-    private boolean isCatchingUp() {
+    boolean isCatchingUp() {
         return !progress.dataflow().primary() && progress.getState() == DataflowProgress.State.RUNNING;
     }
 
     QueryFigures getFigures() {
         return progress.status().figuresByQuery().getOrDefault(entry.query().id(), QueryFigures.UNKNOWN);
+    }
+
+    /** The output of a suspended query has ended, although its dataflow continues. */
+    long getCommittedNanos() {
+        return Math.min(progress.getCommittedNanos(), entry.suspension() == null ? Long.MAX_VALUE : entry.endNanos());
     }
 
     /** Returns null for a suspended query, whose output does not follow that of its dataflow. */
@@ -151,7 +156,7 @@ public record QueryProgress(Catalog catalog, QueryEntry entry, DataflowProgress 
                 : progress.findProblem().map(Problem::formatText).orElse(null);
     }
 
-    private String describeCatchUp() {
+    String describeCatchUp() {
         List<TaskStatus.PartitionStatus> partitions = progress.listPartitions();
         long readCount = partitions.stream()
                         .mapToLong(TaskStatus.PartitionStatus::nextOffset)

@@ -29,7 +29,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -160,6 +162,30 @@ public record StatusViews(Catalog catalog, ReadAccess access, ClusterStatus stat
         return problems;
     }
 
+    /** Returns a problem for each dataflow whose queries run, but catch up or are far behind the clock. */
+    public List<Problem> listDelays() {
+        Map<Integer, List<QueryProgress>> queriesByDataflow = listQueryProgress().stream()
+                .filter(query -> query.entry().suspension() == null)
+                .collect(Collectors.groupingBy(query -> query.entry().dataflowId(), TreeMap::new, Collectors.toList()));
+        List<Problem> problems = new ArrayList<>();
+        for (List<QueryProgress> queries : queriesByDataflow.values()) {
+            QueryProgress first = queries.getFirst();
+            String subject = "query " + first.entry().query().name()
+                    + (queries.size() == 1 ? " is" : " and %d more are".formatted(queries.size() - 1));
+            if (first.isCatchingUp()) {
+                problems.add(new Problem("%s catching up; %s"
+                        .formatted(subject, canSeeCauses(first) ? "it " + first.describeCatchUp() : HIDDEN_CAUSE)));
+            } else {
+                first.progress()
+                        .findDelayMillis(catalog)
+                        .ifPresent(millis -> problems.add(new Problem(
+                                "%s %d s behind the clock, beyond the allowed lateness; if the lag grows, add workers, and if there is none, check the producers' event times"
+                                        .formatted(subject, millis / 1000))));
+            }
+        }
+        return problems;
+    }
+
     private Stream<Problem> streamDataflowProblems() {
         return catalog.dataflows().values().stream()
                 .filter(dataflow -> !dataflow.isSideOutputPass() && access.canReadStreams(dataflow))
@@ -206,7 +232,7 @@ public record StatusViews(Catalog catalog, ReadAccess access, ClusterStatus stat
                 .addText("topic", row -> row.entry().topic())
                 .addInteger("dataflow", row -> row.entry().dataflowId())
                 .addTime("start_time", row -> row.entry().query().startNanos())
-                .addTime("committed_time", row -> row.progress().getCommittedNanos())
+                .addTime("committed_time", QueryProgress::getCommittedNanos)
                 .addInteger(
                         "rows",
                         row -> row.progress().countRows(row.entry().query().id()))

@@ -271,6 +271,22 @@ class StatusTest extends ClusterFixture implements ClusterInternals {
                 cluster.findLeader().orElseThrow().getStatus());
     }
 
+    @Test
+    void reportsResultsThatAdvanceFarBehindTheClock() {
+        assertThat(getViews().listDelays()).isEmpty();
+        simulator.runFor(35_000);
+        for (int round = 0; round < 40; round++) {
+            appendEvent(0, 33_000);
+            appendEvent(1, 33_000);
+            simulator.runFor(100);
+        }
+        assertThat(getState("totals")).isEqualTo("running");
+        assertThat(getViews().listDelays())
+                .singleElement()
+                .asString()
+                .containsPattern("query totals is 3\\d s behind the clock");
+    }
+
     private List<String> listProblems() {
         return getViews().listProblems().stream().map(Problem::formatText).toList();
     }

@@ -7,6 +7,9 @@ import { createSqlInput, locateCharacter } from "../sql-input.js";
 
 const RENDER_INTERVAL_MILLIS = 300;
 
+/** Server-sent events have a keepalive this often, and a script's response more often than the timeout needs. */
+const EVENT_KEEPALIVE_SECONDS = 5;
+
 /** Any site can link here, so `initialSql` runs only when the user asks. */
 export function openEditor(initialSql, pageSignal) {
   const result = new ResultView();
@@ -52,6 +55,7 @@ export function openEditor(initialSql, pageSignal) {
     }
     if (error && !signal.aborted) {
       showError(script, error);
+      result.reportFailure();
     }
     if (error && (signal.aborted || !error.isAnswer)) {
       showWarning(script.progress.describeInterruption("The script was cut short"));
@@ -77,7 +81,7 @@ export function openEditor(initialSql, pageSignal) {
 
   async function showMessages(script, signal) {
     let shownColumns;
-    let live = false;
+    const origin = { statementNumber: 1, statementCount: undefined, earlierResultCount: 0 };
     for await (const message of executeSql(script.sql, signal)) {
       const { columns, rows, notice, tag, subscription, interruption, statementCount } = message;
       script.progress.recordMessage(message);
@@ -85,13 +89,14 @@ export function openEditor(initialSql, pageSignal) {
         script.lastAnswerMillis = performance.now();
       }
       interruptionNote.textContent = interruption ? `Reconnecting to continue after the last row: ${interruption}` : "";
-      live ||= Boolean(subscription);
+      origin.statementCount ??= statementCount;
+      script.isLive ||= Boolean(subscription);
       script.subscribedQuery ??= subscription?.query;
       if (rows) {
         // A subscription can resume with the columns of a replacement.
         if (shownColumns !== JSON.stringify(columns)) {
           shownColumns = JSON.stringify(columns);
-          result.startResult(columns, live);
+          result.startResult(columns, script.isLive, describeOrigin(origin));
         }
         result.appendRows(rows);
       } else if (notice) {
@@ -99,6 +104,8 @@ export function openEditor(initialSql, pageSignal) {
       } else if (statementCount === 0) {
         showWarning("There is no statement to run.");
       } else if (tag) {
+        origin.statementNumber++;
+        origin.earlierResultCount += shownColumns ? 1 : 0;
         shownColumns = undefined;
         result.endResult(true);
         messages.append(createBlock("success", tag));
@@ -121,7 +128,8 @@ export function openEditor(initialSql, pageSignal) {
   async function refresh() {
     await catalog.loadRelations(pageSignal);
     // The coordinator sends keepalives while a script runs.
-    if (runningScript && performance.now() - runningScript.lastAnswerMillis > ANSWER_TIMEOUT_SECONDS * 1000) {
+    const timeoutSeconds = ANSWER_TIMEOUT_SECONDS + (runningScript?.isLive ? EVENT_KEEPALIVE_SECONDS : 0);
+    if (runningScript && performance.now() - runningScript.lastAnswerMillis > timeoutSeconds * 1000) {
       throw new Error("the coordinator does not answer on the connection of the running script");
     }
     // The keepalives continue while a subscription waits for Kafka.
@@ -135,8 +143,11 @@ export function openEditor(initialSql, pageSignal) {
   }
 
   async function showQueryState(script) {
-    const query = (await fetchView("queries", pageSignal)).find(({ name }) => name === script.subscribedQuery);
-    const text = query && query.state !== "running" ? `The query ${query.name} is ${query.state}: ${query.detail}` : "";
+    // A standby sends rows, but only the leader knows the state of their query.
+    const text = await fetchView("queries", pageSignal).then(
+      (queries) => describeState(queries.find(({ name }) => name === script.subscribedQuery)),
+      (error) => `The state of the query is unknown: ${error.message}`,
+    );
     // An assignment of the same text would clear the user's selection.
     if (script === runningScript && text !== queryStateNote.textContent) {
       queryStateNote.textContent = text;
@@ -163,4 +174,16 @@ export function openEditor(initialSql, pageSignal) {
     elements: [createBlock("editor-layout", createBlock("stack", editor, result.element), catalog.element)],
     refresh,
   };
+}
+
+function describeState(query) {
+  return query && query.state !== "running" ? `The query ${query.name} is ${query.state}: ${query.detail}` : "";
+}
+
+function describeOrigin({ statementNumber, statementCount, earlierResultCount }) {
+  const omission =
+    earlierResultCount > 0
+      ? ` Earlier results are not shown: ${earlierResultCount}; select a statement to run it alone.`
+      : "";
+  return statementCount > 1 ? `From statement ${statementNumber} of ${statementCount}.${omission}` : "";
 }

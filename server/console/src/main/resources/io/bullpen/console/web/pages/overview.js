@@ -56,7 +56,7 @@ function createBanners({ problems, queryCount }) {
   }
   return queryCount > 0
     ? [createBlock("banner success", "All queries are running.")]
-    : [createBlock("banner muted", "There is no query yet. Run CREATE QUERY on the SQL page.")];
+    : [createBlock("banner muted", "There is no query that you can read. Run CREATE QUERY on the SQL page.")];
 }
 
 function createRemedy(sql) {

@@ -15,7 +15,7 @@ const TITLES_BY_COLUMN = {
   name: "Name",
   state: "Status",
   owner: "Owner",
-  estimated_cpu_percent: "CPU, % (estimate)",
+  estimated_cpu_percent: "CPU share, % (estimate)",
   state_bytes: "State, bytes",
   rows_per_second: "Rows per second",
   latency_millis: "Latency, ms",
@@ -26,7 +26,11 @@ const TITLES_BY_COLUMN = {
 
 const compareText = new Intl.Collator("en", { numeric: true }).compare;
 
-/** Outlasts a visit to the page of one query. */
+/** Below this utilization, pauses and timer noise outweigh the work of the queries. */
+const MIN_RANKED_BUSY_PERCENT = 10;
+
+// These outlast a visit to the page of one query.
+let filterText = "";
 let order = { column: "name", descending: false };
 
 export function openQueries(name, signal) {
@@ -36,9 +40,12 @@ export function openQueries(name, signal) {
 function openQueryList(signal) {
   const table = createBlock("scroll");
   const filter = createFilter("Filter by name, status or owner", renderRows);
+  const shareNote = createBlock("muted");
   let queries = [];
+  filter.element.value = filterText;
 
   function renderRows() {
+    filterText = filter.element.value;
     table.replaceChildren(createSortedTable());
   }
 
@@ -64,11 +71,19 @@ function openQueryList(signal) {
   }
 
   async function refresh() {
-    queries = await fetchView("queries", signal);
+    const [newQueries, workers] = await Promise.all([fetchView("queries", signal), fetchView("workers", signal)]);
+    queries = newQueries;
+    updateChildren(shareNote, describeShares(workers));
     updateChildren(table, createSortedTable());
   }
 
-  return { elements: [createCard("Queries", createBlock("toolbar", filter.element), table)], refresh };
+  return { elements: [createCard("Queries", createBlock("toolbar", filter.element, shareNote), table)], refresh };
+}
+
+function describeShares(workers) {
+  const busyPercent = Math.max(0, ...workers.map((worker) => worker.busy_percent));
+  const caveat = busyPercent < MIN_RANKED_BUSY_PERCENT ? " At this load, their order is mostly noise." : "";
+  return `CPU shares add up to 100% of the workers' busy time; the busiest worker is ${busyPercent}% busy.${caveat}`;
 }
 
 /** A figure that is not measured yet is last in both directions. */

@@ -15,6 +15,8 @@ export function openSideOutputs(_, signal) {
   const table = createBlock("scroll");
   const filter = createFilter("Filter by table, reason or column=value", renderRows);
   const limitNote = createBlock("muted", "Only the last 200 offsets of each side output are listed and searched.");
+  const pauseCheckbox = createElement("input", { type: "checkbox" });
+  const pauseNote = createElement("span", { className: "warning" });
   let records = [];
 
   function renderRows() {
@@ -42,14 +44,30 @@ export function openSideOutputs(_, signal) {
       fetchJson("side-outputs", signal),
     ]);
     drawSamples(chart, samples, { late: (sample) => sample.lateRate, rejected: (sample) => sample.rejectedRate });
-    records = newestRecords;
-    renderRows();
+    // An update moves the records down, so a selection would then have the text of another record.
+    const selection = getSelection();
+    const isPaused = pauseCheckbox.checked || (!selection.isCollapsed && selection.containsNode(table, true));
+    updateChildren(pauseNote, isPaused ? "The list is paused; newer records are not shown." : "");
+    if (!isPaused) {
+      records = newestRecords;
+      renderRows();
+    }
   }
 
   return {
     elements: [
       createCard("Late and rejected records per second", chart),
-      createCard("Newest records", createBlock("toolbar", filter.element, limitNote), table),
+      createCard(
+        "Newest records",
+        createBlock(
+          "toolbar",
+          filter.element,
+          createElement("label", {}, pauseCheckbox, " Pause"),
+          pauseNote,
+          limitNote,
+        ),
+        table,
+      ),
     ],
     refresh,
     intervalMillis: 3000,
