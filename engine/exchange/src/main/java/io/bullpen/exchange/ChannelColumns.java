@@ -10,7 +10,7 @@ final class ChannelColumns {
     private int[] indexes = {};
     private int[] stringIndexes = {};
     private final BitSet stringColumns = new BitSet();
-    private PackedWords.Unit[] units = {};
+    private PackedWords.Kind[] kinds = {};
     private int indexLimit;
 
     /** Adds a column, unless the channel already has it. */
@@ -22,9 +22,12 @@ final class ChannelColumns {
         stringIndexes = type.kind() == TypeKind.VARCHAR ? appendIndex(stringIndexes, index) : stringIndexes;
         stringColumns.set(index, type.kind() == TypeKind.VARCHAR);
         indexLimit = Math.max(indexLimit, index + 1);
-        units = Arrays.copyOf(units, indexLimit);
-        units[index] = PackedWords.Unit.of(
-                type.kind() == TypeKind.TIMESTAMP ? type.getResolutionNanos() : 1, type.kind() == TypeKind.BIGINT);
+        kinds = Arrays.copyOf(kinds, indexLimit);
+        kinds[index] = switch (type.kind()) {
+            case TIMESTAMP -> PackedWords.Kind.TIMES;
+            case BIGINT -> PackedWords.Kind.INTEGERS;
+            default -> PackedWords.Kind.UNRELATED;
+        };
     }
 
     int[] getIndexes() {
@@ -39,8 +42,8 @@ final class ChannelColumns {
         return stringColumns.get(index);
     }
 
-    PackedWords.Unit getUnit(int index) {
-        return units[index];
+    PackedWords.Kind getKind(int index) {
+ return kinds[index];
     }
 
     /** Returns a number above all indexes. */

@@ -1,5 +1,6 @@
 package io.bullpen.exchange;
 
+import java.util.BitSet;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class ExchangeSender {
     private static final int TARGET_BLOCK_ROWS = 256;
 
+    /** If fewer receivers are local, it is cheaper that they look up their strings than to give all rows the task's codes. */
+    private static final int MAX_SHARDS_PER_LOCAL_SHARD = 16;
+
     private final InputBinder input;
     private final int shardCount;
     private final Function<Expression, ColumnStrings> stringsByColumn;
@@ -31,6 +35,8 @@ public final class ExchangeSender {
     private final List<Column> columns = new ArrayList<>();
     private final List<Route> routes = new ArrayList<>();
     private final FrameWriter frameWriter = new FrameWriter();
+    private final BitSet receivingShards = new BitSet();
+    private final BitSet localShards = new BitSet();
     private long[][] packedWords = {};
     private int bufferedRowCount;
     private boolean hasExchanges;
@@ -133,11 +139,12 @@ public final class ExchangeSender {
     private void sendRows(Vector[] vectors, int rowCount) {
         var batch = new PackedBatch(
                 new RowLayout(vectors.length), rowCount, new BlockStrings[vectors.length], new long[vectors.length]);
+        boolean sharesStrings = localShards.cardinality() * MAX_SHARDS_PER_LOCAL_SHARD >= receivingShards.cardinality();
         for (int index = 0; index < vectors.length; index++) {
             Vector rows = vectors[index];
             StringSender strings = columns.get(index).strings;
             if (strings != null) {
-                StringSender.PreparedRows prepared = strings.prepareRows(rows, rowCount);
+                StringSender.PreparedRows prepared = strings.prepareRows(rows, rowCount, sharesStrings);
                 rows = prepared.codes();
                 batch.strings[index] = prepared.strings();
                 batch.stringByteCounts[index] = prepared.newByteCount();
@@ -170,7 +177,9 @@ public final class ExchangeSender {
                 int[] laneStarts = Arrays.copyOfRange(starts, shard * Lane.COUNT, (shard + 1) * Lane.COUNT + 1);
                 var block = new RowBlock(
                         layout, words, laneStarts, batch.strings, stringByteCount * rowCount / batch.rowCount);
-                if (!route.outbox.tryShareRows(shard, block)) {
+                receivingShards.set(shard);
+ localShards.set(shard, route.outbox.tryShareRows(shard, block));
+ if (!localShards.get(shard)) {
                     route.outbox.sendFrame(shard, frame -> frameWriter.writeFrame(block, route.columns, frame));
                 }
             }

@@ -34,6 +34,7 @@ final class FrameReader {
     /** The distinct strings of one frame after another, and where each of them starts. */
     private ByteWriter text = new ByteWriter();
 
+    private ByteWriter digits = new ByteWriter();
     private int[] textOffsets = {0};
     private int entryCount;
 
@@ -69,7 +70,10 @@ final class FrameReader {
             }
         }
         finishBlock(blocks);
-        text = text.getArray().length > MAX_KEPT_TEXT_BYTES ? new ByteWriter() : text;
+        if (text.getArray().length > MAX_KEPT_TEXT_BYTES) {
+ text = new ByteWriter();
+ digits = new ByteWriter();
+ }
         return blocks;
     }
 
@@ -147,7 +151,7 @@ final class FrameReader {
             if (columns.hasStrings(index)) {
                 readStrings(source, words, count);
             } else {
-                PackedWords.readWords(source.bytes, columns.getUnit(index), words, source.firstRow, count);
+                PackedWords.readWords(source.bytes, words, source.firstRow, count);
             }
             if (count < source.rowCount) {
                 spreadValues(source, words, count, columns.hasStrings(index));
@@ -160,7 +164,7 @@ final class FrameReader {
 
     /** Returns the number of rows without a mark. */
     private int readMarks(Source source) {
-        PackedWords.readWords(source.bytes, PackedWords.Unit.ONE, scratch, 0, source.rowCount);
+        PackedWords.readWords(source.bytes, scratch, 0, source.rowCount);
         byte[] marks = rows.useMarks();
         int count = 0;
         for (int row = 0; row < source.rowCount; row++) {
@@ -185,7 +189,7 @@ final class FrameReader {
     }
 
     private void readHighBits(Source source, long[] words, int count) {
-        PackedWords.readWords(source.bytes, PackedWords.Unit.ONE, scratch, 0, count);
+        PackedWords.readWords(source.bytes, scratch, 0, count);
         for (int row = source.firstRow, index = 0; index < count; row++) {
             if (rows.getMark(row) == Vector.PRESENT) {
                 rows.setWide(row, scratch[index++] ^ (words[row] >> 63), words[row]);
@@ -196,7 +200,7 @@ final class FrameReader {
     private void readStrings(Source source, long[] words, int count) {
         int newCount = source.bytes.readVarintAsInt();
         if (newCount < count) {
-            PackedWords.readWords(source.bytes, PackedWords.Unit.ONE, words, source.firstRow, count);
+            PackedWords.readWords(source.bytes, words, source.firstRow, count);
             for (int row = source.firstRow; row < source.firstRow + count; row++) {
                 words[row] += entryCount + 1;
             }
@@ -213,12 +217,12 @@ final class FrameReader {
     private void readEntries(ByteReader source, int count) {
         ByteSlice prefix = source.readSlice();
         long[] lengths = scratch;
-        PackedWords.readWords(source, PackedWords.Unit.ONE, lengths, 0, count);
+        PackedWords.readWords(source, lengths, 0, count);
         long suffixBytes = 0;
         for (int entry = 0; entry < count; entry++) {
             suffixBytes += lengths[entry];
         }
-        ByteSlice suffixes = source.readBytes(Math.toIntExact(suffixBytes));
+        ByteSlice suffixes = PackedDigits.readText(source, Math.toIntExact(suffixBytes), digits);
         byte[] bytes = text.reserve(Math.toIntExact(suffixBytes + (long) count * prefix.length() + Long.BYTES));
         textOffsets = IntArrays.grow(textOffsets, entryCount + count + 1);
         int next = text.getLength();

@@ -15,7 +15,7 @@ import java.util.Arrays;
  * <pre>
  * frame:   | row count of each {@link Lane}: varint | columns |
  * column:  | flags: byte | marks, if MARKED | values or strings of the rows without a mark | their high bits, if WIDE |
- * strings: | count of distinct ones: varint | index of each row's, unless all differ | common prefix | lengths of the rest | the rest |
+ * strings: | count of distinct ones: varint | index of each row's, unless all differ | common prefix | lengths of the rest | {@link PackedDigits the rest} |
  * </pre>
  */
 final class FrameWriter {
@@ -59,19 +59,19 @@ final class FrameWriter {
         target.writeByte(marked ? MARKED : 0);
         if (marked) {
             unpackField(block, fields.marks(), marks);
-            PackedWords.writeWords(marks, rowCount, PackedWords.Unit.ONE, target);
+            PackedWords.writeWords(marks, rowCount, PackedWords.Kind.UNRELATED, target);
         }
         int count = readPresentValues(block, fields.values(), marked);
         if (columns.hasStrings(index)) {
             writeStrings(block.getStrings(index).entries(), count, target);
         } else {
-            PackedWords.writeWords(values, count, columns.getUnit(index), target);
+            PackedWords.writeWords(values, count, columns.getKind(index), target);
         }
         if (!fields.highBits().isZero()
                 && Arrays.stream(values, 0, readPresentValues(block, fields.highBits(), marked))
                         .anyMatch(bits -> bits != 0)) {
             target.getArray()[flagsIndex] |= (byte) WIDE;
-            PackedWords.writeWords(values, count, PackedWords.Unit.ONE, target);
+            PackedWords.writeWords(values, count, PackedWords.Kind.UNRELATED, target);
         }
     }
 
@@ -103,7 +103,7 @@ final class FrameWriter {
         int entryCount = listEntries(dictionary.size(), count);
         target.writeVarint(entryCount);
         if (entryCount < count) {
-            PackedWords.writeWords(values, count, PackedWords.Unit.ONE, target);
+            PackedWords.writeWords(values, count, PackedWords.Kind.UNRELATED, target);
         }
         if (entryCount == 0) {
             return;
@@ -124,7 +124,7 @@ final class FrameWriter {
             lengths[entry] -= prefixLength;
             byteCount += lengths[entry];
         }
-        PackedWords.writeWords(lengths, entryCount, PackedWords.Unit.ONE, target);
+        PackedWords.writeWords(lengths, entryCount, PackedWords.Kind.UNRELATED, target);
         copySuffixes(source, prefixLength, lengths, entryCount, Math.toIntExact(byteCount), target);
     }
 
@@ -172,11 +172,11 @@ final class FrameWriter {
 
     private void copySuffixes(
             byte[] source, int prefixLength, long[] lengths, int entryCount, int byteCount, ByteWriter target) {
-        byte[] bytes = target.reserve(byteCount + Long.BYTES);
-        int next = target.getLength();
+        byte[] bytes = target.reserve(1 + byteCount + Long.BYTES);
+        int next = target.getLength() + 1;
         for (int entry = 0; entry < entryCount; entry++) {
             next = ByteWriter.copyShort(source, entries[entry] + prefixLength, bytes, next, (int) lengths[entry]);
         }
-        target.setLength(next);
+        target.setLength(PackedDigits.packText(bytes, target.getLength(), byteCount));
     }
 }

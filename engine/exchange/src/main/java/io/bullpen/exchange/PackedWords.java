@@ -1,5 +1,6 @@
 package io.bullpen.exchange;
 
+import java.math.BigInteger;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
@@ -10,11 +11,16 @@ import java.util.Arrays;
  * largest needs, or else a varint of its difference from the previous one, which suits the positions of rows from several partitions.
  *
  * <pre>
- * | bit count: byte | lowest word: varint | bits |    or    | DELTAS: byte | differences: varints |
+ * | unit index * 65 + bit count: byte | lowest word: varint | bits |    or    | DELTAS: byte | differences: varints |
  * </pre>
  */
 final class PackedWords {
-    private static final int DELTAS = -1;
+    private static final int DELTAS = 0xFF;
+
+    /** Times are nanoseconds, but usually whole microseconds or milliseconds. */
+    private static final Unit[] UNITS = {Unit.of(1), Unit.of(1_000), Unit.of(1_000_000)};
+
+    private static final int UNIT_STRIDE = Long.SIZE + 1;
 
     /** With fewer bits, varints would save little, and they take twice as long. */
     private static final int MIN_DELTA_BIT_COUNT = 40;
@@ -24,56 +30,66 @@ final class PackedWords {
 
     private PackedWords() {}
 
-    /**
-     * A number of which words are expected to be multiples. Dividing by it is a bijection of all words, so any other word merely needs
-     * more bits.
-     *
-     * @param triesDeltas false if consecutive words are known to be unrelated
-     */
-    record Unit(int shift, long oddFactor, long inverse, boolean triesDeltas) {
-        static final Unit ONE = of(1, /* triesDeltas= */ false);
+    /** What is known about a sequence, and so which forms are worth trying. */
+    enum Kind {
+        UNRELATED,
+        INTEGERS,
+        TIMES
+    }
 
-        static Unit of(long value, boolean triesDeltas) {
+    /** A number of which words may be multiples. Dividing by it is a bijection of all words, in which other ones become large. */
+    private record Unit(int shift, long oddFactor, long inverse) {
+        static Unit of(long value) {
             int shift = Long.numberOfTrailingZeros(value);
             long oddFactor = value >>> shift;
-            // Each step of Newton's method doubles the number of correct low bits, from 3.
-            long inverse = oddFactor;
-            for (int step = 0; step < 5; step++) {
-                inverse *= 2 - oddFactor * inverse;
-            }
-            return new Unit(shift, oddFactor, inverse, triesDeltas);
+            return new Unit(
+                    shift,
+                    oddFactor,
+                    BigInteger.valueOf(oddFactor).modInverse(BigInteger.ONE.shiftLeft(Long.SIZE)).longValue());
         }
 
-        boolean isOne() {
-            return shift == 0 && oddFactor == 1;
+        long divide(long word) {
+            return Long.rotateRight(word * inverse, shift);
+        }
+
+        long multiply(long quotient) {
+            return Long.rotateLeft(quotient, shift) * oddFactor;
         }
     }
 
-    /** Writes the first {@code count} of {@code words}, which it changes unless {@code unit} is 1. */
-    static void writeWords(long[] words, int count, Unit unit, ByteWriter target) {
+    /** Writes the first {@code count} of {@code words}, which it may change if they are {@code TIMES}. */
+    static void writeWords(long[] words, int count, Kind kind, ByteWriter target) {
         if (count == 0) {
             return;
         }
-        var range = new ColumnBounds.Range();
-        range.includeWords(words, 0, count);
-        int bitCount = BitField.countBits(range.max - range.min);
-        if (unit.triesDeltas && bitCount >= MIN_DELTA_BIT_COUNT && tryWriteDeltas(words, count, bitCount, target)) {
+        long min = words[0];
+        long max = min;
+        for (int index = 0; index < count; index++) {
+            min = Math.min(min, words[index]);
+            max = Math.max(max, words[index]);
+        }
+        int bitCount = BitField.countBits(max - min);
+        if (kind == Kind.INTEGERS && bitCount >= MIN_DELTA_BIT_COUNT && tryWriteDeltas(words, count, bitCount, target)) {
             return;
         }
-        bitCount = unit.isOne() ? bitCount : divideWords(words, count, range.min, unit);
+        int unitIndex = kind == Kind.TIMES && bitCount > 0 ? findUnit(words, count, min, max - min) : 0;
+        if (unitIndex > 0) {
+            divideWords(words, count, min, UNITS[unitIndex]);
+            bitCount = BitField.countBits(UNITS[unitIndex].divide(max - min));
+        }
         bitCount = bitCount > MAX_PACKED_BIT_COUNT ? Long.SIZE : bitCount;
-        target.writeByte(bitCount);
-        target.writeVarint(range.min);
-        packBits(words, count, unit.isOne() ? range.min : 0, bitCount, target);
+        target.writeByte(unitIndex * UNIT_STRIDE + bitCount);
+        target.writeVarint(min);
+        packBits(words, count, unitIndex > 0 ? 0 : min, bitCount, target);
     }
 
     /** Fills {@code [start, start + count)} of {@code words}. It reads up to 8 bytes after them. */
-    static void readWords(ByteReader source, Unit unit, long[] words, int start, int count) {
+    static void readWords(ByteReader source, long[] words, int start, int count) {
         if (count == 0) {
             return;
         }
-        int bitCount = source.readByte();
-        if (bitCount == DELTAS) {
+        int header = source.readByte() & 0xFF;
+        if (header == DELTAS) {
             long word = 0;
             for (int index = start; index < start + count; index++) {
                 word += source.readVarint();
@@ -81,15 +97,16 @@ final class PackedWords {
             }
             return;
         }
+        int unitIndex = header / UNIT_STRIDE;
+        int bitCount = header % UNIT_STRIDE;
         long base = source.readVarint();
         if (bitCount == 0) {
             Arrays.fill(words, start, start + count, base);
             return;
         }
-        ByteSlice bits = source.readBytes(countBytes(count, bitCount));
-        unpackBits(bits, bitCount, unit.isOne() ? base : 0, words, start, count);
-        if (!unit.isOne()) {
-            multiplyWords(words, start, start + count, base, unit);
+        unpackBits(source.readBytes(countBytes(count, bitCount)), bitCount, unitIndex > 0 ? 0 : base, words, start, count);
+        if (unitIndex > 0) {
+            multiplyWords(words, start, start + count, base, UNITS[unitIndex]);
         }
     }
 
@@ -102,7 +119,7 @@ final class PackedWords {
         byte[] bytes = target.reserve(maxBytes + 2 * ByteWriter.MAX_VARINT_BYTES);
         int limit = target.getLength() + maxBytes;
         int next = target.getLength();
-        bytes[next++] = DELTAS;
+        bytes[next++] = (byte) DELTAS;
         long previous = 0;
         for (int index = 0; index < count && next <= limit; index++) {
             next = ByteWriter.putPaddedVarint(bytes, next, words[index] - previous);
@@ -114,19 +131,35 @@ final class PackedWords {
         return next <= limit;
     }
 
-    /** Replaces the words by their distances from {@code base} in {@code unit}, and returns the bit count of the largest. */
-    private static int divideWords(long[] words, int count, long base, Unit unit) {
+    /** Returns the index of the largest unit that divides the distances of all words from {@code base}, of which {@code range} is the largest. */
+    private static int findUnit(long[] words, int count, long base, long range) {
+        for (int unitIndex = UNITS.length - 1; unitIndex > 0; unitIndex--) {
+            Unit unit = UNITS[unitIndex];
+            int bitCount = BitField.countBits(unit.divide(range));
+            if (bitCount < BitField.countBits(range) && BitField.countBits(uniteQuotients(words, count, base, unit)) == bitCount) {
+                return unitIndex;
+            }
+        }
+        return 0;
+    }
+
+    private static long uniteQuotients(long[] words, int count, long base, Unit unit) {
         long allBits = 0;
         for (int index = 0; index < count; index++) {
-            words[index] = Long.rotateRight((words[index] - base) * unit.inverse, unit.shift);
-            allBits |= words[index];
+            allBits |= unit.divide(words[index] - base);
         }
-        return BitField.countBits(allBits);
+        return allBits;
+    }
+
+    private static void divideWords(long[] words, int count, long base, Unit unit) {
+        for (int index = 0; index < count; index++) {
+            words[index] = unit.divide(words[index] - base);
+        }
     }
 
     private static void multiplyWords(long[] words, int start, int end, long base, Unit unit) {
         for (int index = start; index < end; index++) {
-            words[index] = Long.rotateLeft(words[index], unit.shift) * unit.oddFactor + base;
+            words[index] = unit.multiply(words[index]) + base;
         }
     }
 

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class StringSender {
     private static final int UNKNOWN = -1;
 
+    /** The bytes of such short strings are not worth a cache miss per row to count. */
+    private static final int MAX_ESTIMATED_LENGTH = 32;
+
     private final ColumnStrings column;
     private final Vector sharedCodes = new Vector(SqlType.VARCHAR);
     private @Nullable StringDictionary source;
@@ -38,9 +41,9 @@ final class StringSender {
     }
 
     /** The codes of the result are valid until the next call. */
-    PreparedRows prepareRows(Vector rows, int rowCount) {
+    PreparedRows prepareRows(Vector rows, int rowCount, boolean sharesStrings) {
         StringDictionary dictionary = rows.getDictionary();
-        SharedDictionary shared = column.acquireDictionary(rowCount);
+        SharedDictionary shared = sharesStrings ? column.acquireDictionary(rowCount) : null;
         if (!dictionary.equals(source) || !Objects.equals(shared, target)) {
             source = dictionary;
             target = shared;
@@ -72,6 +75,12 @@ final class StringSender {
     }
 
     private static long copyCodes(StringDictionary dictionary, long[] sourceCodes, int rowCount, long[] codes) {
+        if (dictionary.getMaxLength() <= MAX_ESTIMATED_LENGTH) {
+            for (int row = 0; row < rowCount; row++) {
+                codes[row] = Math.max(0, sourceCodes[row]);
+            }
+            return (long) rowCount * dictionary.getMaxLength() / 2;
+        }
         long byteCount = 0;
         for (int row = 0; row < rowCount; row++) {
             byteCount +=

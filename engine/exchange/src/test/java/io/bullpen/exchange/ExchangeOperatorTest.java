@@ -239,11 +239,10 @@ class ExchangeOperatorTest {
 
     @Test
     void sendsOnlyTheBitsInWhichRowsDiffer() {
-        var micros = new ColumnReference("micros", SqlType.ofTimestamp(6));
-        var harness = new ExchangeHarness(new Exchange(TO_FIRST_TASK, null), List.of(NAME, micros, SEQUENCE, SCORE), 3);
+        var harness = new ExchangeHarness(new Exchange(TO_FIRST_TASK, null), List.of(NAME, TIME, SEQUENCE, SCORE), 3);
         List<List<Object>> rows = IntStream.range(0, 256)
                 .mapToObj(i -> createRow(
-                        "instrument_" + (char) ('a' + i % 16),
+                        "instrument_" + i % 16,
                         1_800_000_000_000_000_000L + i * 1000L,
                         Position.toSequence(i / 64, 5_000_000_000L + 3L * i),
                         i == 7 ? 0.5 : null))
@@ -252,7 +251,7 @@ class ExchangeOperatorTest {
 
         assertThat(harness.finishStep().getFirst()).isEqualTo(rows);
         // Per row: 4 bits of the name, 8 of the time, 8 of the sequence, and a mark.
-        assertThat(harness.getSentBytes()).isLessThan(256 * 21 / 8 + 110);
+        assertThat(harness.getSentBytes()).isLessThan(256 * 21 / 8 + 115);
     }
 
     @Test
