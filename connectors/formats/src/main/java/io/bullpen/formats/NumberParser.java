@@ -161,9 +161,7 @@ public final class NumberParser {
                     ? ByteReader.getLong(source, index)
                     : ByteReader.getPartialLong(source, index, limit - index);
             count = Digits.countLeadingDigits(word);
-            if (count > 0) {
-                value = Digits.appendDigits(value, word, count);
-            }
+            value = Digits.appendDigits(value, word, count);
             index += count;
         } while (count == Long.BYTES);
         accumulator = value;

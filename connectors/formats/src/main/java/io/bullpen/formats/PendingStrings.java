@@ -81,15 +81,26 @@ final class PendingStrings {
         if (dictionary.isIndexed()) {
             lookUpStrings(count, dictionary, codes, firstRow);
         } else {
-            for (int i = 0; i < count; i++) {
-                codes[firstRow + i] = keys[i] == ShortStringCache.ABSENT
-                        ? 0
-                        : dictionary.intern(loadBytes(i), getOffset(keys[i]), getLength(keys[i]));
-            }
+            appendStrings(count, dictionary, codes, firstRow);
         }
         Arrays.fill(keys, 0, count, ShortStringCache.ABSENT);
         Arrays.fill(heads, 0, count, 0);
         bytes.setLength(0);
+    }
+
+    private void appendStrings(int count, StringDictionary dictionary, long[] codes, int firstRow) {
+        for (int i = 0; i < count; i++) {
+            long key = keys[i];
+            if (key > 0) {
+                int length = getLength(key);
+                long isShort = (length - Long.BYTES) >> 31;
+                codes[firstRow + i] = dictionary.appendWords(heads[i] | (key & isShort), key, length);
+            } else {
+                codes[firstRow + i] = key == ShortStringCache.ABSENT
+                        ? 0
+                        : dictionary.intern(bytes.getArray(), getOffset(key), getLength(key));
+            }
+        }
     }
 
     private void lookUpStrings(int count, StringDictionary dictionary, long[] codes, int firstRow) {

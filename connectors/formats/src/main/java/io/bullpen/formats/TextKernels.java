@@ -1,5 +1,6 @@
 package io.bullpen.formats;
 
+import java.nio.charset.StandardCharsets;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.Decimals;
 import io.bullpen.formats.RecordScan.Kernel;
@@ -11,6 +12,9 @@ public final class TextKernels {
     private static final int FRACTION_START = "\"yyyy-MM-ddTHH:mm:ss.".length();
     private static final int NANOSECOND_DIGITS = 9;
     private static final int ZONE_AND_QUOTE = 'Z' | ('"' << Byte.SIZE);
+
+    private static final long TRUE_WORD = toWord("true");
+    private static final long FALSE_WORD = toWord("false");
 
     private TextKernels() {}
 
@@ -37,7 +41,9 @@ public final class TextKernels {
                 firstByte == '"' || reader.domain.safeIntegerDigits <= 0
                         ? Kernel.NONE
                         : (scan, first) -> readNumbers(scan, first, reader);
-            case DOUBLE, BOOLEAN, INTERVAL -> Kernel.NONE;
+            case DOUBLE -> firstByte == '"' ? Kernel.NONE : (scan, first) -> readDoubles(scan, first, reader.words);
+            case BOOLEAN -> (scan, first) -> readBooleans(scan, first, reader.words);
+            case INTERVAL -> Kernel.NONE;
         };
     }
 
@@ -74,6 +80,10 @@ public final class TextKernels {
             positions[record] = difference == 0 ? position + length : RecordScan.FAILED;
         }
         return scan.count;
+    }
+
+    private static long toWord(String text) {
+        return ByteReader.getPartialLong(text.getBytes(StandardCharsets.US_ASCII), 0, text.length());
     }
 
     private static long createMask(int byteCount) {
@@ -124,7 +134,7 @@ public final class TextKernels {
             if (position > scan.lastPosition) {
                 return record;
             }
-            int sign = (((source[position] & 0xFF) ^ '-') - 1) >> 31;
+            int sign = findSign(source[position]);
             int next = position - sign;
             long word = ByteReader.getLong(source, next);
             int digitCount = Digits.countLeadingDigits(word);
@@ -155,6 +165,77 @@ public final class TextKernels {
             positions[record] = next;
         }
         return scan.count;
+    }
+
+    /** Takes the numbers without an exponent that have up to 7 digits before the point, and 18 significant ones. */
+    private static int readDoubles(RecordScan scan, int first, long[] words) {
+        byte[] source = scan.source;
+        int[] positions = scan.positions;
+        for (int record = first, count = scan.count; record < count; record++) {
+            int position = positions[record];
+            if (position < 0) {
+                continue;
+            }
+            if (position > scan.lastPosition) {
+                return record;
+            }
+            int sign = findSign(source[position]);
+            long word = ByteReader.getLong(source, position - sign);
+            int digitCount = Digits.countLeadingDigits(word);
+            int next = position - sign + digitCount;
+            if ((digitCount & (Long.BYTES - 1)) == 0 || ((byte) word == '0' && digitCount > 1) || source[next] != '.') {
+                return record;
+            }
+            long significand = Digits.parseLeadingDigits(word, digitCount);
+            int maxScale = Decimals.MAX_WORD_DIGITS - (significand == 0 ? 0 : digitCount);
+            int scale = 0;
+            do {
+                word = ByteReader.getLong(source, next + 1 + scale);
+                digitCount = Digits.countLeadingDigits(word);
+                significand = Digits.appendDigits(significand, word, digitCount);
+                scale += digitCount;
+            } while (digitCount == Long.BYTES && scale <= maxScale);
+            next += 1 + scale;
+            if (scale == 0 || scale > maxScale || (source[next] | 0x20) == 'e') {
+                return record;
+            }
+            double magnitude = significand == 0 ? 0 : DecimalDoubles.tryDivide(significand, scale);
+            if (Double.isNaN(magnitude)) {
+                return record;
+            }
+            // Negative zero becomes zero.
+            words[scan.firstRow + record] = Double.doubleToRawLongBits(magnitude) | (sign & -significand & Long.MIN_VALUE);
+            positions[record] = next;
+        }
+        return scan.count;
+    }
+
+    private static int readBooleans(RecordScan scan, int first, long[] words) {
+        int[] positions = scan.positions;
+        for (int record = first, count = scan.count; record < count; record++) {
+            int position = positions[record];
+            if (position < 0) {
+                continue;
+            }
+            if (position > scan.lastPosition) {
+                return record;
+            }
+            long word = ByteReader.getLong(scan.source, position);
+            // Of the two first letters, only the "t" has this bit.
+            int value = (int) (word >>> 4) & 1;
+            int length = "false".length() - value;
+            if ((word & createMask(length)) != (FALSE_WORD ^ ((FALSE_WORD ^ TRUE_WORD) & -value))) {
+                return record;
+            }
+            words[scan.firstRow + record] = value;
+            positions[record] = position + length;
+        }
+        return scan.count;
+    }
+
+    /** Returns -1 for a minus sign, and 0 for any other byte. */
+    private static int findSign(byte character) {
+        return (((character & 0xFF) ^ '-') - 1) >> 31;
     }
 
     /** Takes {@code "yyyy-MM-ddTHH:mm:ss.fZ"} in the minute that was parsed last, with no more digits than the column has. */

@@ -1,5 +1,8 @@
 package io.bullpen.formats;
 
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.Column;
@@ -127,6 +130,30 @@ class RowDecoderTest {
         }
     }
 
+    /** The kernels see only records with one layout, so each call has one column whose text varies. */
+    @ParameterizedTest
+    @ValueSource(strings = {"INT", "BIGINT", "DECIMAL(9, 2)", "DECIMAL(18, 7)", "DOUBLE", "BOOLEAN", "TIMESTAMP(3)", "TIMESTAMP(9)"})
+    void scansJsonValuesAsTheReferenceReadsThem(String type) {
+        Random random = new Random(1);
+        DecoderComparison comparison = new DecoderComparison("v " + type + ", missing INT", "'format' = 'json'");
+        for (int batch = 0; batch < 60; batch++) {
+            comparison.compareManyRecords(() -> {
+                String digits = random.ints(1 + random.nextInt(random.nextInt(3) == 0 ? 22 : 3), 0, 10)
+                        .mapToObj(String::valueOf)
+                        .collect(Collectors.joining());
+                long integer = random.nextLong() >> random.nextInt(random.nextInt(4) == 0 ? 0 : 44, Long.SIZE);
+                String value = type.startsWith("TIME")
+                        ? "\"2027-01-08T14:3%d:%02d.%sZ\"".formatted(random.nextInt(40) / 39, random.nextInt(62), digits)
+                        : type.equals("BOOLEAN")
+                                ? String.valueOf(random.nextBoolean())
+                                : integer + (random.nextInt(8) < (type.endsWith("INT") ? 1 : 7) ? "." + digits : "");
+                byte[] record = ("{\"other\":[1], \"v\":" + (random.nextInt(20) == 0 ? "null" : value) + "}")
+                        .getBytes(StandardCharsets.UTF_8);
+                return random.nextInt(8) == 0 ? DecoderComparison.mutateRecord(record, random) : record;
+            });
+        }
+    }
+
     /** Strings over three characters, one of them NUL, differ in few bits. Later rounds have longer strings. */
     @ParameterizedTest
     @EnumSource(names = {"JSON", "AVRO"})
@@ -138,7 +165,9 @@ class RowDecoderTest {
             int lengthBound = 5 + round % 200 / 12;
             if (round == 5 || round == 200) {
                 comparison.vectors[0].setDictionary(new StringDictionary());
-            }
+            } else if (round == 380) {
+ comparison.vectors[0].setDictionary(StringDictionary.createUnindexed(0));
+}
             comparison.compareManyRecords(() -> {
                 StringBuilder text = new StringBuilder();
                 random.ints(random.nextInt(lengthBound), 0, 6).forEach(i -> text.append("\0\0\0\0aé".charAt(i)));

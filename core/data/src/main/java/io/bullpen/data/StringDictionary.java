@@ -180,7 +180,29 @@ public final class StringDictionary {
         return appendBytes(source, offset, length);
     }
 
+    /** Adds to an unindexed instance the string in the first {@code length} bytes of two little-endian words, and returns its code. */
+    public int appendWords(long firstWord, long secondWord, int length) {
+        int start = bytes.getLength();
+        if (size + 1 == offsets.length || start > getBytes().length - 3 * Long.BYTES) {
+            reserveEntry(2 * Long.BYTES);
+        }
+        ByteWriter.putLong(getBytes(), start, firstWord);
+        ByteWriter.putLong(getBytes(), start + Long.BYTES, secondWord);
+        bytes.setLength(start + length);
+        offsets[size + 1] = start + length;
+        maxLength = Math.max(maxLength, length);
+        return size++;
+    }
+
     private int appendBytes(byte[] source, int offset, int length) {
+        reserveEntry(length);
+        bytes.writeBytes(source, offset, length);
+        offsets[size + 1] = bytes.getLength();
+        maxLength = Math.max(maxLength, length);
+        return size++;
+    }
+
+    private void reserveEntry(int length) {
         if (size + 1 == offsets.length) {
             offsets = Arrays.copyOf(offsets, size * 2 + 1);
         }
@@ -189,10 +211,6 @@ public final class StringDictionary {
         if (getBytes().length != capacity) {
             growthListener.run();
         }
-        bytes.writeBytes(source, offset, length);
-        offsets[size + 1] = bytes.getLength();
-        maxLength = Math.max(maxLength, length);
-        return size++;
     }
 
     /** Frees the entries of a dictionary whose codes are no longer used. Idle vectors and caches may still refer to it. */

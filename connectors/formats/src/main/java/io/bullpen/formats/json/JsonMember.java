@@ -80,6 +80,8 @@ final class JsonMember {
                         int next = tryReadScalar(source, start, end, row);
                         return next >= 0 ? next : reader.parseField(source, start, end, row);
                     });
+        } else if (member.selection() instanceof Selection.Value(FieldReader column)) {
+            layout.addValue(depth, TextKernels.createValueKernel(column, firstByte), reader::parseField);
         } else if (!reader.tryDescribeObject(layout)) {
             layout.addValue(depth, RecordScan.Kernel.NONE, reader::parseField);
         }

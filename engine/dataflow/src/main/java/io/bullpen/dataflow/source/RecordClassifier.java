@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordClassifier {
     public static final String HEARTBEAT_HEADER = RecordCursor.HEARTBEAT_HEADER;
     public static final int MAX_VALUE_BYTES = RecordDecoder.MAX_VALUE_BYTES;
-    /** Up to this size, the mean size of some records may stand for each of them. */
+    /** Up to this size of a record or of its strings, the mean size of some records may stand for each of them. */
     static final int MAX_ORDINARY_BYTES = 2048;
 
     /** Bounds the size of a status. A record without a prefix can start with the byte 0, and then names an arbitrary ID. */
@@ -50,6 +50,7 @@ public final class RecordClassifier {
     /** By partition, the end of the records that may have named a schema before it was registered, and so decode but are rejected. */
     private Int2LongMap lateSchemaEnds = Int2LongMaps.EMPTY_MAP;
 
+    private int maxOrdinaryBytes = MAX_ORDINARY_BYTES;
     private int nextIndex;
     private int rowCount;
     private long minTimeNanos;
@@ -186,7 +187,8 @@ public final class RecordClassifier {
                 ? 0
                 : countValidRows(partition, columns, firstRow, maxCount);
         long[] times = columns[timeColumnIndex].getWords();
-        int count = record.peekConsecutiveRecords(validCount, MAX_ORDINARY_BYTES, timestampsMillis);
+        maxOrdinaryBytes = RowChunk.sumMaxLengths(columns) <= MAX_ORDINARY_BYTES ? MAX_VALUE_BYTES : MAX_ORDINARY_BYTES;
+        int count = record.peekConsecutiveRecords(validCount, maxOrdinaryBytes, timestampsMillis);
         long maxLeadNanos = Math.min(maxFutureSkewNanos, NANOS_PER_MILLI);
         for (int index = 0; usesLogTimestamp && index < count; index++) {
             if (times[firstRow + index] > toLogNanos(timestampsMillis[index]) + maxLeadNanos
@@ -199,7 +201,7 @@ public final class RecordClassifier {
 
     /** Estimates the mean size of the ordinary values of the last {@link #decodeRecords}. */
     int getMeanValueBytes() {
-        return Math.min(decoder.getMeanValueBytes(), MAX_ORDINARY_BYTES);
+        return Math.min(decoder.getMeanValueBytes(), maxOrdinaryBytes);
     }
 
     /** Excludes the next {@code count} decoded records from {@link #classifyDecodedRecord}. */

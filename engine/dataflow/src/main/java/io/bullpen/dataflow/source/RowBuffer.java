@@ -61,7 +61,7 @@ public final class RowBuffer {
     private final int[] selection;
     private final Vector[] gathered;
 
-    /** The columns that a step has read, or that the decoder itself may read. The long strings of the others are not interned. */
+    /** The columns that a step has read, or that the decoder itself may read. The strings of the others are not interned. */
     private final BitSet readColumns = new BitSet();
 
     /** Receives the records of a table with arrays, whose rows may not fit the open chunk. */
@@ -93,6 +93,9 @@ public final class RowBuffer {
         if (table.hasArrays() || table.sources().stream().anyMatch(ColumnSource.Computed.class::isInstance)) {
             readColumns.set(0, table.columns().size());
         }
+        if (table.partitioning() != null) {
+ readColumns.set(table.partitioning().columnIndex());
+ }
         openChunk = new RowChunk(table);
         openChunk.reset(chunkCapacity, openChunk);
     }
@@ -232,12 +235,22 @@ public final class RowBuffer {
 
     /** The strings of a large record are in a dictionary whose capacity doubles. */
     private int getRowBytes(int recordBytes) {
-        return fixedRowBytes + (recordBytes < BYTES_PER_WEIGHT ? 0 : 2 * recordBytes);
+        int stringBytes = getStringBytes(recordBytes);
+ return fixedRowBytes + (stringBytes < BYTES_PER_WEIGHT ? 0 : 2 * stringBytes);
     }
 
-    private static int getWeight(int recordBytes) {
-        int extraWeight = recordBytes / BYTES_PER_WEIGHT;
-        return 1 + extraWeight * Math.min(2 * extraWeight, MAX_WEIGHT_FACTOR);
+    private int getWeight(int recordBytes) {
+        int extraWeight = getStringBytes(recordBytes) / BYTES_PER_WEIGHT;
+        return 1
+                + (recordBytes < BYTES_PER_WEIGHT ? 0 : fixedRowBytes / BYTES_PER_WEIGHT)
+                + extraWeight * Math.min(2 * extraWeight, MAX_WEIGHT_FACTOR);
+    }
+
+    /** Returns a bound on the strings of a decoded record. The names and numbers of a wide one may take most of its bytes. */
+    private int getStringBytes(int recordBytes) {
+        return recordBytes < BYTES_PER_WEIGHT || stagedChunk != null
+                ? recordBytes
+                : (int) Math.min(recordBytes, RowChunk.sumMaxLengths(openChunk.getColumns()));
     }
 
     private void closeOpenChunk() {

@@ -18,8 +18,10 @@ import jdk.incubator.vector.VectorOperators;
 
 /** Up to one batch of accepted rows, in arrival order. Steps release subsets of them, and no accepted row is moved. */
 public final class RowChunk {
-    /** A decoder finds shorter strings in a cache, which is as fast as copying them. */
+    /** A decoder finds shorter strings in a cache. That is as fast as copying them while it has fewer than the given number. */
     private static final int MIN_UNINDEXED_LENGTH = 16;
+
+    private static final int MIN_UNINDEXED_COUNT = 512;
 
     /** The table's columns, then the sequence. */
     private final Vector[] columns;
@@ -61,14 +63,14 @@ public final class RowChunk {
     }
 
     /**
-     * Gives the empty chunk an unindexed dictionary for each column that has long strings in {@code predecessor} and is not in
+     * Gives the empty chunk an unindexed dictionary for each column that has long or many strings in {@code predecessor} and is not in
      * {@code readColumns}, and an indexed one for every other.
      */
     void chooseIndexing(RowChunk predecessor, BitSet readColumns) {
         for (int index = 0; index < columns.length; index++) {
             if (columns[index].getType().kind() == TypeKind.VARCHAR) {
                 StringDictionary previous = predecessor.columns[index].getDictionary();
-                if (!readColumns.get(index) && previous.getMaxLength() >= MIN_UNINDEXED_LENGTH) {
+                if (!readColumns.get(index) && (previous.getMaxLength() >= MIN_UNINDEXED_LENGTH || previous.size() >= MIN_UNINDEXED_COUNT)) {
                     int usedBytes = previous.isIndexed() ? 0 : previous.getOffset(previous.size());
                     columns[index].setDictionary(StringDictionary.createUnindexed(usedBytes + usedBytes / 16));
                 } else if (!previous.isIndexed()) {
@@ -83,6 +85,15 @@ public final class RowChunk {
         for (Vector column : columns) {
             byteCount += isUnindexed(column) ? column.getDictionary().getRetainedBytes() : 0;
         }
+    }
+
+    /** Returns a bound on the bytes of the strings in any row of {@code columns}. */
+    static long sumMaxLengths(Vector[] columns) {
+        long byteCount = 0;
+        for (Vector column : columns) {
+            byteCount += column.getType().kind() == TypeKind.VARCHAR ? column.getDictionary().getMaxLength() : 0;
+        }
+        return byteCount;
     }
 
     static boolean isUnindexed(Vector column) {

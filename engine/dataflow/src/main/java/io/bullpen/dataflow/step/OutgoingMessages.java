@@ -35,9 +35,10 @@ final class OutgoingMessages {
         messages.forEach(message -> byteCount += message.getByteCount());
     }
 
-    void addChunk(int writer, PagedChunk chunk) {
+    /** The chunk counts with the {@code recordBytes} that it had before its compression, which its stage had to hold. */
+    void addChunk(int writer, PagedChunk chunk, int recordBytes) {
         chunksByWriter.computeIfAbsent(writer, _ -> new ArrayDeque<>()).addLast(chunk);
-        byteCount += chunk.records().getLength();
+        byteCount += recordBytes;
     }
 
     /** Adds a chunk that the sender's own task writes, which takes part in no round. */
