@@ -44,7 +44,8 @@ public final class Digits {
 
     /** Returns {@code value} followed by the 0 to 8 digits in the low bytes of {@code word}. */
     static long appendDigits(long value, long word, int digitCount) {
-        return value * Decimals.getPowerOfTen(digitCount) + (parseLeadingDigits(word, digitCount) & (-digitCount >> 31));
+        return value * Decimals.getPowerOfTen(digitCount)
+                + (parseLeadingDigits(word, digitCount) & (-digitCount >> 31));
     }
 
     /** Writes a non-negative value without leading zeros, and returns the index after it. */

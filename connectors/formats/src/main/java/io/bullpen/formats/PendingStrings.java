@@ -93,7 +93,7 @@ final class PendingStrings {
             long key = keys[i];
             if (key > 0) {
                 int length = getLength(key);
-                long isShort = (length - Long.BYTES) >> 31;
+                long isShort = ((long) length - Long.BYTES) >> 63;
                 codes[firstRow + i] = dictionary.appendWords(heads[i] | (key & isShort), key, length);
             } else {
                 codes[firstRow + i] = key == ShortStringCache.ABSENT

@@ -1,9 +1,9 @@
 package io.bullpen.formats;
 
-import java.nio.charset.StandardCharsets;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.Decimals;
 import io.bullpen.formats.RecordScan.Kernel;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** The {@link Kernel}s of JSON. Its numbers and strings are assumed to be followed by a constant, which has to match. */
@@ -204,7 +204,8 @@ public final class TextKernels {
                 return record;
             }
             // Negative zero becomes zero.
-            words[scan.firstRow + record] = Double.doubleToRawLongBits(magnitude) | (sign & -significand & Long.MIN_VALUE);
+            words[scan.firstRow + record] =
+                    Double.doubleToRawLongBits(magnitude) | (sign & -significand & Long.MIN_VALUE);
             positions[record] = next;
         }
         return scan.count;

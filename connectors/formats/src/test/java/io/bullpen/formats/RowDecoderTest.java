@@ -1,8 +1,5 @@
 package io.bullpen.formats;
 
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Collectors;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.Column;
@@ -10,14 +7,17 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.reference.encoding.RowFormats;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the decoders with those of the reference, which use the Avro and Jackson libraries. */
 class RowDecoderTest {
@@ -132,7 +132,17 @@ class RowDecoderTest {
 
     /** The kernels see only records with one layout, so each call has one column whose text varies. */
     @ParameterizedTest
-    @ValueSource(strings = {"INT", "BIGINT", "DECIMAL(9, 2)", "DECIMAL(18, 7)", "DOUBLE", "BOOLEAN", "TIMESTAMP(3)", "TIMESTAMP(9)"})
+    @ValueSource(
+            strings = {
+                "INT",
+                "BIGINT",
+                "DECIMAL(9, 2)",
+                "DECIMAL(18, 7)",
+                "DOUBLE",
+                "BOOLEAN",
+                "TIMESTAMP(3)",
+                "TIMESTAMP(9)"
+            })
     void scansJsonValuesAsTheReferenceReadsThem(String type) {
         Random random = new Random(1);
         DecoderComparison comparison = new DecoderComparison("v " + type + ", missing INT", "'format' = 'json'");
@@ -143,7 +153,8 @@ class RowDecoderTest {
                         .collect(Collectors.joining());
                 long integer = random.nextLong() >> random.nextInt(random.nextInt(4) == 0 ? 0 : 44, Long.SIZE);
                 String value = type.startsWith("TIME")
-                        ? "\"2027-01-08T14:3%d:%02d.%sZ\"".formatted(random.nextInt(40) / 39, random.nextInt(62), digits)
+                        ? "\"2027-01-08T14:3%d:%02d.%sZ\""
+                                .formatted(random.nextInt(40) / 39, random.nextInt(62), digits)
                         : type.equals("BOOLEAN")
                                 ? String.valueOf(random.nextBoolean())
                                 : integer + (random.nextInt(8) < (type.endsWith("INT") ? 1 : 7) ? "." + digits : "");
@@ -166,8 +177,8 @@ class RowDecoderTest {
             if (round == 5 || round == 200) {
                 comparison.vectors[0].setDictionary(new StringDictionary());
             } else if (round == 380) {
- comparison.vectors[0].setDictionary(StringDictionary.createUnindexed(0));
-}
+                comparison.vectors[0].setDictionary(StringDictionary.createUnindexed(0));
+            }
             comparison.compareManyRecords(() -> {
                 StringBuilder text = new StringBuilder();
                 random.ints(random.nextInt(lengthBound), 0, 6).forEach(i -> text.append("\0\0\0\0aé".charAt(i)));

@@ -43,7 +43,7 @@ final class ChannelColumns {
     }
 
     PackedWords.Kind getKind(int index) {
- return kinds[index];
+        return kinds[index];
     }
 
     /** Returns a number above all indexes. */

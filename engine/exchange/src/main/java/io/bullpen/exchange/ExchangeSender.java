@@ -1,6 +1,5 @@
 package io.bullpen.exchange;
 
-import java.util.BitSet;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
@@ -9,6 +8,7 @@ import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.StageLink;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -178,8 +178,8 @@ public final class ExchangeSender {
                 var block = new RowBlock(
                         layout, words, laneStarts, batch.strings, stringByteCount * rowCount / batch.rowCount);
                 receivingShards.set(shard);
- localShards.set(shard, route.outbox.tryShareRows(shard, block));
- if (!localShards.get(shard)) {
+                localShards.set(shard, route.outbox.tryShareRows(shard, block));
+                if (!localShards.get(shard)) {
                     route.outbox.sendFrame(shard, frame -> frameWriter.writeFrame(block, route.columns, frame));
                 }
             }

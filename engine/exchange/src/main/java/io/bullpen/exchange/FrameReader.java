@@ -71,9 +71,9 @@ final class FrameReader {
         }
         finishBlock(blocks);
         if (text.getArray().length > MAX_KEPT_TEXT_BYTES) {
- text = new ByteWriter();
- digits = new ByteWriter();
- }
+            text = new ByteWriter();
+            digits = new ByteWriter();
+        }
         return blocks;
     }
 

@@ -1,9 +1,9 @@
 package io.bullpen.exchange;
 
-import java.math.BigInteger;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import java.math.BigInteger;
 import java.util.Arrays;
 
 /**
@@ -45,7 +45,9 @@ final class PackedWords {
             return new Unit(
                     shift,
                     oddFactor,
-                    BigInteger.valueOf(oddFactor).modInverse(BigInteger.ONE.shiftLeft(Long.SIZE)).longValue());
+                    BigInteger.valueOf(oddFactor)
+                            .modInverse(BigInteger.ONE.shiftLeft(Long.SIZE))
+                            .longValue());
         }
 
         long divide(long word) {
@@ -69,7 +71,9 @@ final class PackedWords {
             max = Math.max(max, words[index]);
         }
         int bitCount = BitField.countBits(max - min);
-        if (kind == Kind.INTEGERS && bitCount >= MIN_DELTA_BIT_COUNT && tryWriteDeltas(words, count, bitCount, target)) {
+        if (kind == Kind.INTEGERS
+                && bitCount >= MIN_DELTA_BIT_COUNT
+                && tryWriteDeltas(words, count, bitCount, target)) {
             return;
         }
         int unitIndex = kind == Kind.TIMES && bitCount > 0 ? findUnit(words, count, min, max - min) : 0;
@@ -104,7 +108,8 @@ final class PackedWords {
             Arrays.fill(words, start, start + count, base);
             return;
         }
-        unpackBits(source.readBytes(countBytes(count, bitCount)), bitCount, unitIndex > 0 ? 0 : base, words, start, count);
+        unpackBits(
+                source.readBytes(countBytes(count, bitCount)), bitCount, unitIndex > 0 ? 0 : base, words, start, count);
         if (unitIndex > 0) {
             multiplyWords(words, start, start + count, base, UNITS[unitIndex]);
         }
@@ -136,7 +141,8 @@ final class PackedWords {
         for (int unitIndex = UNITS.length - 1; unitIndex > 0; unitIndex--) {
             Unit unit = UNITS[unitIndex];
             int bitCount = BitField.countBits(unit.divide(range));
-            if (bitCount < BitField.countBits(range) && BitField.countBits(uniteQuotients(words, count, base, unit)) == bitCount) {
+            if (bitCount < BitField.countBits(range)
+                    && BitField.countBits(uniteQuotients(words, count, base, unit)) == bitCount) {
                 return unitIndex;
             }
         }

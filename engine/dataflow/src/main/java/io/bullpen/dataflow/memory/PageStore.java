@@ -46,7 +46,7 @@ public final class PageStore implements AutoCloseable {
         return reservation;
     }
 
-    /** Returns the pool to which {@link #addSlice} returns arrays. */
+    /** Returns the pool to which {@link #addBuffer} returns arrays. */
     public ArrayPool getArrayPool() {
         return arrayPool;
     }
@@ -65,12 +65,14 @@ public final class PageStore implements AutoCloseable {
         return placeBytes(bytes, bytes.array().length, ArrayPool.NONE);
     }
 
-    /**
-     * Is {@link #addPage(ByteSlice)} for a slice of a message. One that starts its array, without a header before it, must be
-     * the only reference to that array, which is reused once the page is released.
-     */
+    /** Is {@link #addPage(ByteSlice)} for the only reference to an array, which is reused once the page is released. */
+    public Page addBuffer(ByteSlice bytes) {
+        return placeBytes(bytes, bytes.array().length, arrayPool);
+    }
+
+    /** Is {@link #addPage(ByteSlice)} for a slice of a message, whose array it shares with others. */
     public Page addSlice(ByteSlice bytes) {
-        return placeBytes(bytes, bytes.length(), bytes.offset() == 0 ? arrayPool : ArrayPool.NONE);
+        return placeBytes(bytes, bytes.length(), ArrayPool.NONE);
     }
 
     private Page placeBytes(ByteSlice bytes, int capacity, ArrayPool pool) {

@@ -94,8 +94,8 @@ public final class RowBuffer {
             readColumns.set(0, table.columns().size());
         }
         if (table.partitioning() != null) {
- readColumns.set(table.partitioning().columnIndex());
- }
+            readColumns.set(table.partitioning().columnIndex());
+        }
         openChunk = new RowChunk(table);
         openChunk.reset(chunkCapacity, openChunk);
     }
@@ -236,7 +236,7 @@ public final class RowBuffer {
     /** The strings of a large record are in a dictionary whose capacity doubles. */
     private int getRowBytes(int recordBytes) {
         int stringBytes = getStringBytes(recordBytes);
- return fixedRowBytes + (stringBytes < BYTES_PER_WEIGHT ? 0 : 2 * stringBytes);
+        return fixedRowBytes + (stringBytes < BYTES_PER_WEIGHT ? 0 : 2 * stringBytes);
     }
 
     private int getWeight(int recordBytes) {

@@ -70,7 +70,9 @@ public final class RowChunk {
         for (int index = 0; index < columns.length; index++) {
             if (columns[index].getType().kind() == TypeKind.VARCHAR) {
                 StringDictionary previous = predecessor.columns[index].getDictionary();
-                if (!readColumns.get(index) && (previous.getMaxLength() >= MIN_UNINDEXED_LENGTH || previous.size() >= MIN_UNINDEXED_COUNT)) {
+                if (!readColumns.get(index)
+                        && (previous.getMaxLength() >= MIN_UNINDEXED_LENGTH
+                                || previous.size() >= MIN_UNINDEXED_COUNT)) {
                     int usedBytes = previous.isIndexed() ? 0 : previous.getOffset(previous.size());
                     columns[index].setDictionary(StringDictionary.createUnindexed(usedBytes + usedBytes / 16));
                 } else if (!previous.isIndexed()) {
@@ -91,7 +93,9 @@ public final class RowChunk {
     static long sumMaxLengths(Vector[] columns) {
         long byteCount = 0;
         for (Vector column : columns) {
-            byteCount += column.getType().kind() == TypeKind.VARCHAR ? column.getDictionary().getMaxLength() : 0;
+            byteCount += column.getType().kind() == TypeKind.VARCHAR
+                    ? column.getDictionary().getMaxLength()
+                    : 0;
         }
         return byteCount;
     }

@@ -65,7 +65,8 @@ public final class OutputRouter {
                 if (shards.getTask(writer) == shards.getTask(shard)) {
                     outgoing.addLocalChunk(chunk);
                 } else {
-                    outgoing.addChunk(writer, compressChunk(chunk), chunk.records().getLength());
+                    outgoing.addChunk(
+                            writer, compressChunk(chunk), chunk.records().getLength());
                 }
             } else {
                 chunk.records().release();

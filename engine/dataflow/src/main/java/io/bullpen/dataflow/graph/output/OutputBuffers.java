@@ -61,7 +61,7 @@ public final class OutputBuffers {
         for (int index = 0; index < writers.length; index++) {
             ByteSlice records = buffers.get(index).takeBytes();
             if (rowCounts[index] > 0) {
-                chunks.add(new PagedChunk(queryId, firstOutput + index, rowCounts[index], store.addPage(records)));
+                chunks.add(new PagedChunk(queryId, firstOutput + index, rowCounts[index], store.addBuffer(records)));
             }
         }
         Arrays.fill(writers, null);
