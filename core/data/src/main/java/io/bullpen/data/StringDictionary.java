@@ -117,10 +117,12 @@ public final class StringDictionary {
      */
     public void prefetchEntries(long[] probeHashes, int count, int[] scratch) {
         int mask = slots.length - 1;
+        int lastCode = Math.max(size - 1, 0);
         for (int i = 0; i < count; i++) {
             int hash = (int) probeHashes[i];
-            scratch[2 * i] = Math.max(findCandidate(hash & mask, hash), 0);
-            scratch[2 * i + 1] = Math.max(findCandidate((hash + 1) & mask, hash), 0);
+            // The slots of a snapshot can also hold the codes of later strings.
+            scratch[2 * i] = Math.clamp(findCandidate(hash & mask, hash), 0, lastCode);
+            scratch[2 * i + 1] = Math.clamp(findCandidate((hash + 1) & mask, hash), 0, lastCode);
         }
         long bits = 0;
         for (int i = 0; i < 2 * count; i++) {
