@@ -87,10 +87,10 @@ require_system_command() {
 
 # Prints the heap options for the command $1. A node in the foreground is assumed to have the machine to itself.
 list_heap_options() {
-    # The heap is touched at start-up, so that no step waits for page faults. -Xmx overrides its size.
+    # The heap is touched at start-up, so that no step waits for page faults. -Xmx overrides its size. State is outside it.
     case $1 in
         worker)
-            echo -XX:+AlwaysPreTouch -XX:InitialRAMPercentage=50 -XX:MaxRAMPercentage=50 \
+            echo -XX:+AlwaysPreTouch -XX:InitialRAMPercentage=20 -XX:MaxRAMPercentage=20 \
                 "-XX:ErgoHeapSizeLimit=$(($(getconf _NPROCESSORS_ONLN) + 2))g"
             [[ ! -d /sys/kernel/mm/transparent_hugepage ]] || echo -XX:+UseTransparentHugePages
             ;;

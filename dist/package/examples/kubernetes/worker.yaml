@@ -19,7 +19,7 @@ spec:
       containers:
         - name: bullpen
           args: [worker, --threads=4, --ready-file=/tmp/ready]
-          # The heap takes half of the memory. A CPU limit would pause every task of a dataflow when one is throttled.
+          # The heap and the state take up to four fifths of the memory. A CPU limit would pause every task of a dataflow when one is throttled.
           resources:
             requests: {cpu: "4", ephemeral-storage: 20Gi}
             limits: {memory: 12Gi}

@@ -28,9 +28,10 @@ record ProcessCluster(Path directory) {
         startNodes(workerCount, 512);
     }
 
+    /** The pages of state get a third of {@code heapMebibytes} in addition. */
     void startNodes(int workerCount, int heapMebibytes) {
         runCommand("cluster start --workers %d --threads 1 --worker-heap %dm --no-sync --base-port %d"
-                .formatted(workerCount, heapMebibytes, findBasePort()));
+                .formatted(workerCount, Math.ceilDiv(heapMebibytes * 4, 3), findBasePort()));
     }
 
     void killNodes() throws IOException, InterruptedException {

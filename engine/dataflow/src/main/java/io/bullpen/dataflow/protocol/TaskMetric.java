@@ -42,6 +42,8 @@ public enum TaskMetric {
     UNCOMMITTED_BYTES,
     /** Gauge: what the task has reserved in its worker's memory account. */
     RESERVED_BYTES,
+    /** Gauge: the pages and directories of state and of waiting rows that are in memory. */
+    RESIDENT_BYTES,
     /** Gauge: evicted state, output and state files on disk. */
     PAGED_BYTES,
     /** Gauge: operator state, in memory and on disk. */

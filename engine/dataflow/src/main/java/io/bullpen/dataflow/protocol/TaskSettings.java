@@ -11,7 +11,8 @@ import java.nio.file.Path;
  * @param maxStepRows the rows that one reader releases in a step, approximately
  * @param maxStepBytes the bytes that one task should send or receive in a step; the row budget adapts to it
  * @param maxBufferedBytes the accepted rows that a reader keeps in memory before it spills
- * @param maxMemoryBytes a thread's share of the worker's memory account
+ * @param maxMemoryBytes a thread's share of the heap that the worker's memory account has
+ * @param maxPageBytes a thread's share of the worker's native memory for state
  * @param maxStateBytes a thread's share of the state that its worker holds in memory and on disk, if the disk has room.
  *     It is also the default of a query's {@code 'max-state'}.
  * @param maxFetchBytes the stored bytes that a reader requests at a time, over all of its partitions
@@ -26,6 +27,7 @@ public record TaskSettings(
         long maxStepBytes,
         long maxBufferedBytes,
         long maxMemoryBytes,
+        long maxPageBytes,
         long maxStateBytes,
         int maxFetchBytes,
         int chainLength,
@@ -40,12 +42,20 @@ public record TaskSettings(
 
     private static final int MAX_FETCH_INTERVAL_MILLIS = 40;
 
-    /** Returns the defaults for a task that may use {@code heapBytes} in all. */
-    public static TaskSettings forHeap(long heapBytes, Path spillDirectory) {
-        return forHeap(heapBytes, heapBytes / 2, spillDirectory);
+    /** Has as much memory for pages as in the account. The recorder of upgrade fixtures calls this in every release. */
+    public TaskSettings(
+            int stepIntervalMillis, int latencyTargetMillis, int checkpointIntervalMillis, int maxStepRows, long maxStepBytes,
+            long maxBufferedBytes, long maxMemoryBytes, long maxStateBytes, int maxFetchBytes, int chainLength, int maxSingleRowTasks, Path spillDirectory) {
+        this(stepIntervalMillis, latencyTargetMillis, checkpointIntervalMillis, maxStepRows, maxStepBytes, maxBufferedBytes,
+                maxMemoryBytes, maxMemoryBytes, maxStateBytes, maxFetchBytes, chainLength, maxSingleRowTasks, spillDirectory);
     }
 
-    public static TaskSettings forHeap(long heapBytes, long maxMemoryBytes, Path spillDirectory) {
+    /** Returns the defaults for a thread with {@code heapBytes} of heap, and half as much memory for pages. */
+    public static TaskSettings forHeap(long heapBytes, Path spillDirectory) {
+        return forMemory(heapBytes, heapBytes / 2, heapBytes / 2, spillDirectory);
+    }
+
+    public static TaskSettings forMemory(long heapBytes, long maxMemoryBytes, long maxPageBytes, Path spillDirectory) {
         return new TaskSettings(
                 100,
                 1000,
@@ -54,16 +64,22 @@ public record TaskSettings(
                 Math.clamp(heapBytes >> 5, 1L << 20, 32L << 20),
                 Math.clamp(heapBytes >> 2, 1L << 20, 256L << 20),
                 maxMemoryBytes,
-                heapBytes * 32,
+                maxPageBytes,
+                Math.max(heapBytes, maxPageBytes) * 32,
                 Math.clamp(heapBytes >> 7, 1 << 18, 4 << 20),
                 DEFAULT_CHAIN_LENGTH,
                 32,
                 spillDirectory);
     }
 
-    /** Returns the part of {@code maxMemoryBytes} that state may keep for good. */
-    public long getMaxResidentBytes() {
+    /** Returns the part of {@code maxMemoryBytes} that reference tables, or the operators, may keep for good. */
+    public long getMaxHeapStateBytes() {
         return maxMemoryBytes / 5 * 4;
+    }
+
+    /** Returns the state that fits {@code maxPageBytes} together with its garbage. */
+    public long getMaxResidentBytes() {
+        return maxPageBytes / 5 * 4;
     }
 
     /** Returns the least time between steps. It divides a second evenly, because each whole second starts a step. */
@@ -87,6 +103,7 @@ public record TaskSettings(
                 maxStepBytes,
                 maxBufferedBytes,
                 maxMemoryBytes,
+                maxPageBytes,
                 maxStateBytes,
                 maxFetchBytes,
                 chainLength,

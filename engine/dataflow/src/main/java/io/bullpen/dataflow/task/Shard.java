@@ -185,6 +185,7 @@ final class Shard {
                         TaskMetric.SPILLED_BYTES, readers.getSpilledBytes(),
                         TaskMetric.STATE_BYTES, stateMonitor.getStateBytes(),
                         TaskMetric.RESERVED_BYTES, pages.getReservation().getReservedBytes(),
+                        TaskMetric.RESIDENT_BYTES, pages.getStateStore().getResidentBytes(),
                         TaskMetric.PAGED_BYTES, pages.getDiskBytes()),
                 stateMonitor.measureLimitBytes(),
                 readers.getFetchWaitMillis(),

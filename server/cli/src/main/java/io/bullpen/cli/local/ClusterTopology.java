@@ -1,5 +1,6 @@
 package io.bullpen.cli.local;
 
+import io.bullpen.cli.common.MemorySizes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param externalKafka the bootstrap addresses of an existing Kafka cluster, if {@code brokerCount} is 0
  * @param threadCount the task threads of each worker
- * @param workerHeap a size in the syntax of {@code -Xmx}
+ * @param workerHeap the heap and the pages of a worker together, in the syntax of {@code -Xmx}
  * @param sync true if the bundled brokers sync each write to disk
  * @param pinWorkers true to give each task thread a core, which the other nodes avoid
  */
@@ -33,9 +34,8 @@ public record ClusterTopology(
         requireRange("--brokers", brokerCount, externalKafka == null ? 1 : 0, externalKafka == null ? 7 : 0);
         requireRange("--base-port", basePort, 1, 65_536 - Role.WORKER.firstPortOffset - workerCount);
         requireRange("--threads", Objects.requireNonNullElse(threadCount, 1), 1, 1_024);
-        if (workerHeap != null && !workerHeap.matches("[1-9][0-9]*[mMgG]")) {
-            throw new IllegalArgumentException(
-                    "--worker-heap is %s; use a size such as 512m or 4g".formatted(workerHeap));
+        if (workerHeap != null) {
+            MemorySizes.parseSize("--worker-heap", workerHeap);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.cli.local;
 
+import io.bullpen.cli.common.MemorySizes;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -12,7 +13,8 @@ import java.util.stream.Collectors;
 
 /** Derives the JVM options and the arguments of one node. */
 record NodeCommandLine(ClusterTopology topology, LocalNode node) {
-    private static final long MIN_HEAP_MEBIBYTES = 384;
+    private static final long MIN_HEAP_BYTES = 384L << 20;
+    private static final long MIN_WORKER_BYTES = 512L << 20;
 
     /** The options in {@code BULLPEN_<ROLE>_JAVA_OPTIONS} come last, so they prevail. */
     List<String> listJavaOptions() {
@@ -41,7 +43,7 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
                                 "quorum", formatQuorum(),
                                 "sync", topology.sync());
                     case COORDINATOR -> Map.of("sql-port", node.getClientPort(), "http-port", node.getHttpPort());
-                    case WORKER -> Map.of("threads", topology.resolveThreadCount());
+                    case WORKER -> Map.of("threads", topology.resolveThreadCount(), "memory", (chooseWorkerBytes() >> 20) + "m");
                 });
         // The node inherits the environment, which may configure another host.
         options.put("host", LocalNode.HOST);
@@ -56,17 +58,23 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
         return arguments;
     }
 
-    /** Workers share at most half of the memory, which leaves the rest to the page cache and the other nodes. */
     private String chooseHeapSize() {
-        long memoryMebibytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-        if (node.role() != Role.WORKER) {
-            return Math.clamp(memoryMebibytes / 32, MIN_HEAP_MEBIBYTES, 3072) + "m";
+        long heapBytes = node.role() == Role.WORKER
+                ? MemorySizes.computeHeapBytes(chooseWorkerBytes(), topology.resolveThreadCount())
+                : Math.clamp(MemorySizes.getMachineBytes() / 32, MIN_HEAP_BYTES, 3L << 30);
+        return (heapBytes >> 20) + "m";
+    }
+
+    /** Workers share at most half of the memory, which leaves the rest to the page cache and the other nodes. */
+    private long chooseWorkerBytes() {
+        if (topology.workerHeap() != null) {
+            return MemorySizes.parseSize("--worker-heap", topology.workerHeap());
         }
-        long maximumMebibytes = 1024L * (2 + topology.resolveThreadCount());
-        long heapMebibytes =
-                Math.clamp(memoryMebibytes / 2 / topology.workerCount(), MIN_HEAP_MEBIBYTES, maximumMebibytes);
-        return Objects.requireNonNullElse(topology.workerHeap(), heapMebibytes + "m");
+        long maxHeapBytes = (2L + topology.resolveThreadCount()) << 30;
+        return Math.clamp(
+                MemorySizes.getMachineBytes() / 2 / topology.workerCount(),
+                MIN_WORKER_BYTES,
+                MemorySizes.HEAP_DIVISOR * maxHeapBytes);
     }
 
     private String formatQuorum() {

@@ -1,5 +1,8 @@
 package io.bullpen.cli.node;
 
+import io.bullpen.cli.common.MemorySizes;
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.worker.Worker;
@@ -38,6 +41,9 @@ public final class WorkerCommand implements Callable<Integer> {
     /** The part of the old generation that tasks may reserve. */
     private static final int ACCOUNT_PERCENT = 75;
 
+    /** Pages get at least this fraction of the size of the heap. */
+    private static final int MIN_PAGES_DIVISOR = 8;
+
     @Mixin
     private NodeLifecycle lifecycle = new NodeLifecycle();
 
@@ -46,6 +52,13 @@ public final class WorkerCommand implements Callable<Integer> {
 
     @Option(names = "--threads", paramLabel = "N", description = "Task threads.")
     private int threadCount = Runtime.getRuntime().availableProcessors();
+
+    @Option(
+            names = "--memory",
+            paramLabel = "SIZE",
+            description =
+                    "The heap and the pages of state together, such as 24g. Default: six times the heap, and at most four fifths of the machine's memory.")
+    private @Nullable String memory;
 
     @Option(
             names = "--step-interval",
@@ -75,15 +88,17 @@ public final class WorkerCommand implements Callable<Integer> {
         if (threadCount < 1) {
             throw new CommandException("--threads is %d; use at least 1".formatted(threadCount));
         }
+        long pageBytes = resolvePageBytes();
         Credentials credentials = node.readCredentials(lifecycle);
         lifecycle.prepareProcess(node.getPort());
         NodeEnvironment environment = node.openEnvironment(lifecycle.getHost(), credentials, _ -> {});
         long heapBytes = Runtime.getRuntime().maxMemory();
         long taskHeapBytes = Math.max(heapBytes - PROCESS_BYTES, heapBytes / 2);
         double oldShare = (double) HeapMonitor.getOldGenerationBytes() / heapBytes;
-        TaskSettings settings = TaskSettings.forHeap(
+        TaskSettings settings = TaskSettings.forMemory(
                         taskHeapBytes / threadCount,
                         (long) (taskHeapBytes * oldShare * ACCOUNT_PERCENT / 100 / threadCount),
+                        pageBytes / threadCount,
                         node.getDataDirectory().resolve("spill"))
                 .withIntervals(
                         resolveStepIntervalMillis(),
@@ -98,6 +113,23 @@ public final class WorkerCommand implements Callable<Integer> {
         worker.start();
         return lifecycle.runUntilSignal(
                 "worker %s with %d task threads".formatted(id, threadCount), () -> drainWorker(worker));
+    }
+
+    private long resolvePageBytes() {
+        long heapBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("MaxHeapSize")
+                .getValue());
+        if (memory == null) {
+            long totalBytes = Math.min(MemorySizes.HEAP_DIVISOR * heapBytes, MemorySizes.getMachineBytes() / 5 * 4);
+            return Math.max(totalBytes - heapBytes, heapBytes / MIN_PAGES_DIVISOR);
+        }
+        long pageBytes = MemorySizes.parseSize("--memory", memory) - heapBytes;
+        if (pageBytes < heapBytes / MIN_PAGES_DIVISOR) {
+            throw new CommandException(
+                    "--memory is %s, which leaves too little for state beside a heap of %d MiB; raise it, or lower -Xmx"
+                            .formatted(memory, heapBytes >> 20));
+        }
+        return pageBytes;
     }
 
     /** The default divides a second evenly, because each whole second ends a step. */

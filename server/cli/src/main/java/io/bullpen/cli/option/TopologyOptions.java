@@ -35,7 +35,7 @@ public final class TopologyOptions {
     @Option(
             names = "--worker-heap",
             paramLabel = "SIZE",
-            description = "Heap per worker, such as 4g. Default: derived from memory.")
+            description = "Memory per worker for its heap and its state together, such as 4g. Default: all workers share half of the machine.")
     private @Nullable String workerHeap;
 
     @Option(

@@ -111,7 +111,7 @@ public final class Worker implements AutoCloseable {
                 incarnation,
                 environment.transport().getAddress(),
                 threadCount,
-                settings.getMaxResidentBytes() * threadCount);
+                settings.getMaxHeapStateBytes() * threadCount);
         this.environment = environment;
         this.cpuMeter = cpuMeter;
         protocolThreads = IntStream.range(0, Math.ceilDiv(threadCount, THREADS_PER_PROTOCOL_THREAD))
@@ -123,7 +123,7 @@ public final class Worker implements AutoCloseable {
         leaderVerifier = new LeaderVerifier(environment, catalogLog, scope);
         holdExpiry = new HoldExpiry(environment, catalogLog, scope);
         peers = new PeerMonitor(environment);
-        memory = new MemoryAccount(settings.maxMemoryBytes(), threadCount);
+        memory = new MemoryAccount(settings.maxMemoryBytes(), settings.maxPageBytes(), threadCount);
         host = new Host(settings, threadFactory);
         warmUps = new WarmUpQueue(threadFactory.apply("warm-up"), warmUpLimitMillis, host, this::listStatuses);
         Scheduler archiveThread = threadFactory.apply("archive");
