@@ -5,8 +5,8 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.KeyFilter;
 import io.bullpen.runtime.Operator;
-import io.bullpen.runtime.StatefulOperator;
 import io.bullpen.runtime.Step;
 import java.util.List;
 import java.util.Objects;
@@ -62,7 +62,7 @@ public final class ExchangeOperator implements Operator {
     }
 
     /** Returns the filter that selects the sliced keys of a later operator. The plan must have a slicing. */
-    public StatefulOperator.KeyFilter createSlicedKeyFilter(List<Expression> operatorKeys) {
+    public KeyFilter createSlicedKeyFilter(List<Expression> operatorKeys) {
         return new SlicedKeys(Objects.requireNonNull(plan.slicing())).createKeyFilter(operatorKeys);
     }
 

@@ -4,7 +4,7 @@ import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.Routing;
-import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.KeyFilter;
 import io.bullpen.runtime.over.SliceBoundaries;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -28,7 +28,7 @@ public final class Router {
     }
 
     /** Returns the filter that selects the keys which {@code placement} assigns to the task {@code taskIndex}. */
-    public static StatefulOperator.KeyFilter createKeyFilter(
+    public static KeyFilter createKeyFilter(
             Routing placement, List<Expression> operatorKeys, int taskIndex, int taskCount) {
         SliceBoundaries.KeyGroupFunction function = createKeyGroupFunction(placement, operatorKeys);
         return (keys, keyCount) -> {

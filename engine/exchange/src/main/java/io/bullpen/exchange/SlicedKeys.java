@@ -8,7 +8,7 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.physical.Slicing;
 import io.bullpen.runtime.ColumnReader;
-import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.KeyFilter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
@@ -43,7 +43,7 @@ final class SlicedKeys {
     }
 
     /** Returns the filter that selects the sliced keys of an operator. */
-    StatefulOperator.KeyFilter createKeyFilter(List<Expression> operatorKeys) {
+    KeyFilter createKeyFilter(List<Expression> operatorKeys) {
         return (keys, keyCount) -> {
             int[] ranges = findRanges(column == null ? null : () -> keys[operatorKeys.indexOf(column)], keyCount);
             return IntStream.range(0, keyCount)

@@ -1,7 +1,6 @@
 package io.bullpen.runtime;
 
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.state.StateStore;
 
 /** Resolves expressions over the input of an operator. All binding precedes the first batch. */
 @FunctionalInterface
@@ -12,11 +11,6 @@ public interface InputBinder {
     /** Returns the pool that the operator shares with others. By default there are none. */
     default BufferPool getPool() {
         return new BufferPool();
-    }
-
-    /** Returns the store of a stateful operator's task. By default its memory is unlimited. */
-    default StateStore getStore() {
-        return StateStore.createUnlimited();
     }
 
     /** Every input of an operator has an origin. A binder that only resolves the columns of a scope has none. */

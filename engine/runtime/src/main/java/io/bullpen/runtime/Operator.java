@@ -10,18 +10,8 @@ public interface Operator extends BatchConsumer, StepListener {
     /** Returns a reader of an output column, binding input columns as needed. */
     ColumnReader bindOutput(ColumnReference column);
 
-    /** Returns the memory of the state and the buffers that outlive a batch. */
+    /** Returns the heap of the state and the buffers that outlive a batch. It can be called after every batch, so it must be quick. */
     default long getRetainedBytes() {
-        return 0;
-    }
-
-    /** Is {@link #getRetainedBytes} without a shared key table. It is called after every batch, so it must be quick. */
-    default long getOwnedBytes() {
-        return getRetainedBytes();
-    }
-
-    /** Returns the bytes that growth or a snapshot may copy, beyond {@link #getOwnedBytes}. It must be as quick. */
-    default long getExtraPeakBytes() {
         return 0;
     }
 
@@ -30,7 +20,7 @@ public interface Operator extends BatchConsumer, StepListener {
         return 0;
     }
 
-    /** Returns the part of {@link #getOwnedBytes} that {@link #clearCaches} frees. */
+    /** Returns the part of {@link #getRetainedBytes} that {@link #clearCaches} frees. */
     default long getCacheBytes() {
         return 0;
     }

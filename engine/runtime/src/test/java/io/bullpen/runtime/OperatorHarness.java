@@ -7,7 +7,6 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.expression.ExpressionScope;
-import io.bullpen.state.StateStore;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,31 +29,8 @@ public final class OperatorHarness<T extends Operator> {
     private final List<ColumnReader> outputs = new ArrayList<>();
     private final List<List<Object>> outputRows = new ArrayList<>();
     private final ExpressionScope scope = new ExpressionScope(this::bindInput);
-    private final StateStore store = StateStore.createUnlimited();
     private final T operator;
     private Predicate<Object> rowFilter;
-
-    private record StoreBinder(InputBinder source, StateStore store) implements InputBinder {
-        @Override
-        public ColumnReader bind(Expression expression) {
-            return source.bind(expression);
-        }
-
-        @Override
-        public BufferPool getPool() {
-            return source.getPool();
-        }
-
-        @Override
-        public Origin getOrigin() {
-            return source.getOrigin();
-        }
-
-        @Override
-        public StateStore getStore() {
-            return store;
-        }
-    }
 
     public OperatorHarness(
             RandomGenerator random,
@@ -62,13 +38,9 @@ public final class OperatorHarness<T extends Operator> {
             List<ColumnReference> outputColumns) {
         this.random = random;
         this.outputColumns = outputColumns;
-        operator = factory.apply(new StoreBinder(scope, store), this::collectOutput);
+        operator = factory.apply(scope, this::collectOutput);
         outputColumns.forEach(column -> outputs.add(operator.bindOutput(column)));
         scope.addConsumer(operator);
-    }
-
-    public StateStore getStore() {
-        return store;
     }
 
     public T getOperator() {

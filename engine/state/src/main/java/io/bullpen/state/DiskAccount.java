@@ -19,6 +19,7 @@ public final class DiskAccount {
 
     private final AtomicLong usedBytes = new AtomicLong();
     private volatile boolean failing;
+    private volatile boolean working;
 
     /** Creates an account whose transfers run on the threads that request them. */
     public DiskAccount(Path directory, int threadCount) {
@@ -44,6 +45,11 @@ public final class DiskAccount {
         return directory;
     }
 
+    /** Returns true if the last write has succeeded. */
+    boolean isWorking() {
+        return working;
+    }
+
     void startTransfer(Runnable transfer) {
         transferExecutor.execute(transfer);
     }
@@ -54,6 +60,7 @@ public final class DiskAccount {
 
     void recordSuccess() {
         failing = false;
+        working = true;
     }
 
     void recordFailure(IOException failure) {
@@ -61,5 +68,6 @@ public final class DiskAccount {
             LOGGER.warn("Cannot write pages to {}: {}", directory, failure.toString());
         }
         failing = true;
+        working = false;
     }
 }

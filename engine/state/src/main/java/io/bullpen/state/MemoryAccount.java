@@ -10,7 +10,7 @@ public final class MemoryAccount {
     /** A task tells the others about its changes once they reach this fraction of its thread's share. */
     private static final int PUBLICATION_DIVISOR = 256;
 
-    /** The free frames and arrays for results may take this fraction of the limit, in addition to it. */
+    /** The free arrays for results may take this fraction of the limit, in addition to it. */
     private static final int POOL_DIVISOR = 8;
 
     private final ArrayPool arrayPool;
@@ -19,7 +19,6 @@ public final class MemoryAccount {
     private final long threadShareBytes;
     private final long limitBytes;
     private final AtomicLong publishedTotalBytes = new AtomicLong();
-    private final AtomicLong totalPeakBytes = new AtomicLong();
     private final AtomicInteger reservationCount = new AtomicInteger();
     private final HeapReserve heapReserve = new HeapReserve();
     private volatile int heapReserveBytes;
@@ -59,7 +58,7 @@ public final class MemoryAccount {
      * @param freeHeapBytes how much the live heap may still grow, as a full collection has just shown
      */
     public void reconcileWithHeap(long freeHeapBytes) {
-        long unusedBytes = limitBytes - publishedTotalBytes.get() + totalPeakBytes.get();
+        long unusedBytes = limitBytes - publishedTotalBytes.get();
         withheldBytes = Math.clamp(unusedBytes - freeHeapBytes, 0, limitBytes);
     }
 
@@ -83,8 +82,7 @@ public final class MemoryAccount {
     public final class Reservation implements AutoCloseable {
         private long reservedBytes;
         private long publishedBytes;
-        private long peakBytes;
-        private long maxBytes = Long.MAX_VALUE;
+        private volatile long maxBytes = Long.MAX_VALUE;
         private boolean closed;
 
         private Reservation() {}
@@ -102,7 +100,7 @@ public final class MemoryAccount {
             return maxBytes;
         }
 
-        /** Makes {@link #checkHeap} fail above {@code byteCount}, for a graph that has no disk to which it could move pages. */
+        /** Limits the heap and the pages together to {@code byteCount}, for a graph that has no disk to which it could move pages. */
         public void setMaxBytes(long byteCount) {
             maxBytes = byteCount;
         }
@@ -128,11 +126,16 @@ public final class MemoryAccount {
 
         /** Throws a {@link MemoryExhaustedException} if the heap has run out, and this task has at least the mean reservation. */
         public synchronized void checkHeap() {
-            if (reservedBytes - peakBytes > maxBytes) {
-                throw new MemoryExhaustedException("state and output exceed %d bytes".formatted(maxBytes), List.of());
-            }
+            checkMaxBytes(0);
             if (publishedBytes * reservationCount.get() >= publishedTotalBytes.get() && heapReserve.pollExhaustion()) {
                 throw new MemoryExhaustedException("the worker's heap was exhausted; add workers or heap", List.of());
+            }
+        }
+
+        /** Throws a {@link MemoryExhaustedException} if the reservation and {@code pageBytes} exceed {@link #getMaxBytes}. */
+        void checkMaxBytes(long pageBytes) {
+            if (maxBytes < Long.MAX_VALUE && getReservedBytes() + pageBytes > maxBytes) {
+                throw new MemoryExhaustedException("state and output exceed %d bytes".formatted(maxBytes), List.of());
             }
         }
 
@@ -145,19 +148,9 @@ public final class MemoryAccount {
             }
         }
 
-        /** Sets the part of the reservation that is used only briefly, when an array grows or state is written. */
-        public synchronized void setPeakBytes(long byteCount) {
-            if (byteCount != peakBytes) {
-                totalPeakBytes.addAndGet(byteCount - peakBytes);
-                addBytes(byteCount - peakBytes);
-                peakBytes = byteCount;
-            }
-        }
-
         @Override
         public synchronized void close() {
             closed = true;
-            totalPeakBytes.addAndGet(-peakBytes);
             publishedTotalBytes.addAndGet(-publishedBytes);
             reservationCount.decrementAndGet();
         }

@@ -5,7 +5,7 @@ import io.bullpen.data.ByteWriter;
 import java.util.Collection;
 
 /** A named part of a {@link StateSpace}. The addresses that it returns are valid until {@link StateSpace#releaseAddresses}. */
-public abstract sealed class PagedStructure permits RecordTable, RecordArray, EntryLog, StateLog {
+public abstract sealed class PagedStructure permits RecordTable, RecordArray, EntryLog {
     static final int MAX_PAGE_SHIFT = 16;
     static final int MAX_PAGE_BYTES = 1 << MAX_PAGE_SHIFT;
 
@@ -19,8 +19,7 @@ public abstract sealed class PagedStructure permits RecordTable, RecordArray, En
     enum Kind {
         TABLE,
         ARRAY,
-        LOG,
-        BYTE_LOG
+        LOG
     }
 
     PagedStructure(StateSpace space, String name) {

@@ -115,6 +115,15 @@ public final class SpillFile {
         }
     }
 
+    /** Writes and frees one byte, so that the {@link DiskAccount} learns whether the disk works. */
+    void probeDisk() {
+        try {
+            freeBytes(writeBytes(ByteBuffer.allocate(1)), 1);
+        } catch (IOException _) {
+            // The write has recorded its failure.
+        }
+    }
+
     synchronized void close() {
         addUsedBytes(-usedBytes);
         try {

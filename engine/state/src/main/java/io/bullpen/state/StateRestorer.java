@@ -54,7 +54,6 @@ public final class StateRestorer {
                 case TABLE -> new RecordTable(space, name);
                 case ARRAY -> new RecordArray(space, name, 1);
                 case LOG -> new EntryLog(space, name);
-                case BYTE_LOG -> new StateLog(space, name);
             };
             structure.readFields(source);
             readPages(source, structure);

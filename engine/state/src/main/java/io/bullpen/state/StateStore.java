@@ -82,14 +82,9 @@ public final class StateStore implements AutoCloseable {
         return space;
     }
 
-    public StateLog createLog() {
-        StateLog log = new StateLog(createSpace(), "");
-        log.space.addStructure(log);
-        return log;
-    }
-
     /** Evicts pages of any store until the cache has its headroom. It waits for the disk only while the cache is over its limit. */
     public void evictPages() {
+        reservation.checkMaxBytes(getResidentBytes());
         cache.evictPages();
         if (cache.getWriteFailure() != null
                 && getResidentBytes() > pageShareBytes
@@ -106,6 +101,15 @@ public final class StateStore implements AutoCloseable {
         if (failure != null && cache.getResidentBytes() > cache.getLimitBytes()) {
             throw failure;
         }
+    }
+
+    /** Returns a thread's share of the disk's capacity. A failed disk must show before the cache is full, so it is tried early. */
+    public long measureDiskShareBytes() {
+        if (cache.getResidentBytes() > cache.getLimitBytes() / 2
+                && !file.getDisk().isWorking()) {
+            file.probeDisk();
+        }
+        return file.getDisk().measureThreadShareBytes();
     }
 
     /** Throws if {@code unwrittenBytes} of the heap, which the disk does not take, have exhausted the memory too. */

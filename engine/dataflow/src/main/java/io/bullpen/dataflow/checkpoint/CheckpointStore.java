@@ -30,7 +30,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and reads the checkpoints and saved queries of one shard. */
@@ -57,7 +56,6 @@ public final class CheckpointStore {
     private final LogWriter writer;
     private final CheckpointWriter files;
     private final PageUploader pageUploader;
-    private final Deque<Checkpoint.StateFile> chain = new ArrayDeque<>();
 
     /** The state of each query that was suspended since the last checkpoint. */
     private final Deque<QueryState> queryStates = new ArrayDeque<>();
@@ -91,11 +89,6 @@ public final class CheckpointStore {
         scope.addCloseAction(() -> uploadThread.execute(uploadScope::close));
         files = new CheckpointWriter(storage, uploadScope, writer, settings.maxStepBytes());
         pageUploader = createPageUploader();
-    }
-
-    /** Returns the number of consecutive state files that must suffice to restore a task. */
-    public int getChainLength() {
-        return settings.chainLength();
     }
 
     /** Stores a suspended query's state before the next state file, so that no later checkpoint is complete without it. */
@@ -143,7 +136,7 @@ public final class CheckpointStore {
         return pageUploader
                 .uploadFiles(createPageTarget(ownerId, suffix), contents.listPageFiles())
                 .thenCompose(upload -> files.extendFile(createTarget(ownerId, suffix), null, contents)
-                        .thenApplyAsync(file -> extendChain(file, upload), scope));
+                        .thenApplyAsync(file -> describeFiles(file, upload), scope));
     }
 
     /** Stores a list of state files, after this task's own state file is durable. */
@@ -167,7 +160,10 @@ public final class CheckpointStore {
                 .mapToObj(index -> runWithReader(
                         dataflowId,
                         reader -> loadTaskState(
-                                new StateLoader(scope, pages, reader, taskStates), dataflowId, checkpoint, index)))
+                                new StateLoader(scope, pages, reader, checkpoint, index),
+                                dataflowId,
+                                checkpoint,
+                                taskStates)))
                 .toList());
     }
 
@@ -178,32 +174,29 @@ public final class CheckpointStore {
                 PositionLog.encodeProgress(storage.namespace(), task.id().dataflowId(), progress)));
     }
 
-    private CheckpointPart.TaskFiles extendChain(Checkpoint.StateFile file, PageUploader.Upload upload) {
-        if (chain.size() == settings.chainLength()) {
-            chain.removeFirst();
-        }
-        List<Checkpoint.StateFile> all = Stream.concat(chain.stream(), Stream.of(file.withManifest(upload.manifest())))
-                .toList();
-        chain.addLast(file);
+    private static CheckpointPart.TaskFiles describeFiles(Checkpoint.StateFile file, PageUploader.Upload upload) {
         return new CheckpointPart.TaskFiles(
-                all, file.byteCount() + upload.changedBytes(), upload.uploadedBytes() - upload.changedBytes());
+                file.withManifest(upload.manifest()),
+                file.byteCount() + upload.changedBytes(),
+                upload.uploadedBytes() - upload.changedBytes());
     }
 
     private CompletableFuture<StoredState> loadTaskState(
-            StateLoader loader, int ownerId, Checkpoint checkpoint, int writerIndex) {
-        return loader.readStateFiles(checkpoint, writerIndex)
+            StateLoader loader, int ownerId, Checkpoint checkpoint, List<StoredState> taskStates) {
+        taskStates.add(loader.getContents());
+        return loader.readStateFiles()
                 .thenCompose(_ ->
                         canKeepFiles(ownerId, checkpoint, loader.getPageFiles().values()))
                 .thenComposeAsync(
                         kept -> {
                             if (!kept) {
                                 loader.getPageFiles().keySet().forEach(PageFile::retire);
-                                return loader.loadPages();
+                                return loader.loadPages(taskStates);
                             }
                             loader.getPageFiles().forEach(pageUploader::addStoredFile);
                             if (!task.getGeneration().active()) {
                                 startFiles.addAll(loader.getPageFiles().keySet());
-                                return loader.loadPages();
+                                return loader.loadPages(taskStates);
                             }
                             loader.loadPagesOnDemand(fetchExecutor);
                             return CompletableFuture.allOf();

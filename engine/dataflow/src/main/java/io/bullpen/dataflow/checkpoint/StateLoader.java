@@ -2,9 +2,9 @@ package io.bullpen.dataflow.checkpoint;
 
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Checkpoint.StateFile;
-import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.state.StoredState;
+import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.environment.Scope;
 import io.bullpen.state.PageFile;
@@ -15,25 +15,23 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Loads what one task wrote for a checkpoint: first its state files, and then the pages of its logs. */
+/** Loads what one shard wrote for a checkpoint: first its state file, and then the pages that it names. */
 final class StateLoader {
-    /** Is small, because a short delta keeps its whole page after the snapshots around it have been superseded. */
-    private static final int PAGE_BYTES = 32 << 10;
-
     private final Scope scope;
     private final PageStore pages;
     private final CheckpointReader reader;
-    private final List<StoredState> taskStates;
-    private final StoredState contents = new StoredState();
+    private final Checkpoint checkpoint;
+    private final int shard;
+    private final StoredState contents;
     private final Map<PageFile, StateFile> pageFiles = new LinkedHashMap<>();
 
-    /** Adds the loaded state to {@code taskStates}, whose largest nodes are discarded if they do not fit together. */
-    StateLoader(Scope scope, PageStore pages, CheckpointReader reader, List<StoredState> taskStates) {
+    StateLoader(Scope scope, PageStore pages, CheckpointReader reader, Checkpoint checkpoint, int shard) {
         this.scope = scope;
         this.pages = pages;
         this.reader = reader;
-        this.taskStates = taskStates;
-        taskStates.add(contents);
+        this.checkpoint = checkpoint;
+        this.shard = shard;
+        contents = new StoredState(pages.getStateStore(), shard, checkpoint.countTasks());
     }
 
     StoredState getContents() {
@@ -45,25 +43,26 @@ final class StateLoader {
         return pageFiles;
     }
 
-    /** Reads the state files and the manifest of {@code task}, and opens its logs. */
-    CompletableFuture<Void> readStateFiles(Checkpoint checkpoint, int task) {
-        return reader.listFiles(checkpoint, task)
-                .thenCompose(files -> readChain(files).thenCompose(_ -> reader.readManifest(files.getLast())))
+    /** Reads the state file and the manifest. Formats 1 to 3 have several state files, which can exceed the memory. */
+    CompletableFuture<Void> readStateFiles() {
+        return reader.listFiles(checkpoint, shard)
+                .thenCompose(files -> Pipeline.transferAll(scope, files, 1, this::readStateFile, contents::addFile)
+                        .thenCompose(_ -> reader.readManifest(files.getLast())))
                 .thenAcceptAsync(
-                        manifest -> contents.openLogs(pages.getStateStore(), task, checkpoint.countTasks())
+                        manifest -> contents.getPageFiles()
                                 .forEach((number, file) -> pageFiles.put(
                                         file,
                                         Objects.requireNonNull(manifest.files().get(number)))),
                         scope);
     }
 
-    /** Loads all pages, before any is used. */
-    CompletableFuture<Void> loadPages() {
+    /** Loads all pages, before any is used. The largest nodes of {@code shardStates} are discarded if they do not fit together. */
+    CompletableFuture<Void> loadPages(List<StoredState> shardStates) {
         return Pipeline.transferAll(
                 scope,
                 List.copyOf(pageFiles.keySet()),
                 reader.countConcurrentReads(List.copyOf(pageFiles.values())),
-                this::loadPageFile,
+                file -> loadPageFile(file, shardStates),
                 _ -> {});
     }
 
@@ -72,39 +71,17 @@ final class StateLoader {
         new PageFetcher(scope, reader, executor, pageFiles).start();
     }
 
-    private CompletableFuture<Void> readChain(List<StateFile> files) {
-        // Large files go straight to the disk, and leave the memory to the operators that restore them.
-        boolean large = files.stream().mapToLong(StateFile::byteCount).sum()
-                > pages.getReservation().getThreadShareBytes() / 2;
-        return Pipeline.transferAll(
-                scope,
-                files,
-                1,
-                file -> reader.readFile(file, part -> addPart(part, large)),
-                _ -> contents.finishFile());
+    private CompletableFuture<PageList> readStateFile(StateFile file) {
+        PageList parts = new PageList();
+        return reader.readFile(file, part -> parts.addPage(pages.addPage(ByteSlice.of(part.copyBytes()))))
+                .thenApply(_ -> parts);
     }
 
-    private void addPart(ByteSlice part, boolean large) {
-        for (ByteReader source = new ByteReader(part); source.getRemaining() > 0; ) {
-            ByteSlice bytes = ByteSlice.of(source.readBytes(Math.min(PAGE_BYTES, source.getRemaining()))
-                    .copyBytes());
-            contents.addPage(StoredState.allocatePages(
-                    () -> large ? pages.addColdPage(bytes) : pages.addPage(bytes), taskStates));
-        }
-    }
-
-    private CompletableFuture<PageFile> loadPageFile(PageFile file) {
+    private CompletableFuture<Void> loadPageFile(PageFile file, List<StoredState> shardStates) {
         if (!file.hasMissingPages()) {
-            return CompletableFuture.completedFuture(file);
+            return CompletableFuture.allOf();
         }
         return reader.readBytes(Objects.requireNonNull(pageFiles.get(file)))
-                .thenApplyAsync(
-                        bytes -> StoredState.allocatePages(
-                                () -> {
-                                    file.loadPages(bytes);
-                                    return file;
-                                },
-                                taskStates),
-                        scope);
+                .thenAcceptAsync(bytes -> StoredState.loadPages(() -> file.loadPages(bytes), shardStates), scope);
     }
 }

@@ -141,7 +141,9 @@ final class Fragment {
             channels.forEach(RowChannel::clearCaches);
         }
         return pool.getStringResults().getRetainedBytes()
-                + unmanagedOperators.stream().mapToLong(Operator::getOwnedBytes).sum()
+                + unmanagedOperators.stream()
+                        .mapToLong(Operator::getRetainedBytes)
+                        .sum()
                 + channels.stream().mapToLong(RowChannel::getRetainedBytes).sum();
     }
 
@@ -180,7 +182,7 @@ final class Fragment {
             List<StageMessage> messages = stage.getExchanges().takeMessages();
             busyNanos += nanoClock.getAsLong() - startNanos;
             work.addAndGet(busyNanos + computedRows.getCount());
-            return Optional.of(new TaskGraph.StageOutput(messages, chunks, computedRows.takeCount(), 0, busyNanos));
+            return Optional.of(new TaskGraph.StageOutput(messages, chunks, computedRows.takeCount(), busyNanos));
         }
     }
 }

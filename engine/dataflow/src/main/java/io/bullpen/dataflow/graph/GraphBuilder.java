@@ -2,7 +2,6 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.edge.Union;
-import io.bullpen.dataflow.graph.fragment.Division;
 import io.bullpen.dataflow.graph.fragment.DivisionChooser;
 import io.bullpen.dataflow.graph.fragment.FragmentPlan;
 import io.bullpen.dataflow.graph.output.DownstreamQueries;
@@ -39,12 +38,14 @@ final class GraphBuilder {
     /** The buffers of one batch may take this fraction of a thread's share of the memory. */
     private static final int BATCH_DIVISOR = 4;
 
+    /** The cached string results of all fragments may take this fraction of a thread's share. */
+    private static final int STRING_DIVISOR = 8;
+
     private final PhysicalPlan plan;
     private final GraphContext context;
     private final TaskLocation location;
     private final Map<String, ReferenceRows> referenceRows;
     private final DivisionChooser divisions;
-    private final boolean serial;
     private final FragmentPlan fragmentPlan;
     private final GraphProfiler profiler;
     private final SequencedMap<String, Fragment> fragmentsById = new LinkedHashMap<>();
@@ -78,9 +79,7 @@ final class GraphBuilder {
         this.previous = previous;
         location = context.location();
         divisions = previous == null ? new DivisionChooser() : previous.divisions();
-        serial = StatefulNode.hasSnapshotNodes(originalPlan);
-        fragmentPlan =
-                new FragmentPlan(originalPlan, location.taskCount(), serial ? Division.NONE : divisions.beginGraph());
+        fragmentPlan = new FragmentPlan(originalPlan, location.taskCount(), divisions.beginGraph());
         plan = fragmentPlan.getPlan();
         profiler = new GraphProfiler(fragmentPlan);
         memory = new GraphMemory(context.pages());
@@ -131,10 +130,10 @@ final class GraphBuilder {
         BufferPool pool = predecessor == null ? new BufferPool() : predecessor.getPool();
         pool.discardFreeBuffers();
         pool.getBatchLimit().beginGraph();
-        pool.getStringResults().beginGraph(memory.getWorkingSetBytes() / fragmentCount);
+        pool.getStringResults().beginGraph(context.getThreadShareBytes() / STRING_DIVISOR / fragmentCount);
         pool.getStringResults().setHardLimit(context.pages().getReservation()::getMaxBytes);
         Fragment fragment = new Fragment(
-                serial || id.equals(FragmentPlan.SOURCE) ? context.sourceQueue() : context.queue(),
+                id.equals(FragmentPlan.SOURCE) ? context.sourceQueue() : context.queue(),
                 pool,
                 context,
                 () -> channelCount++);
@@ -321,7 +320,6 @@ final class GraphBuilder {
                     stages.getLink(stageIndex - 1),
                     location.taskCount());
             stages.getStage(stageIndex - 1).addFinishAction(broadcast::sendState);
-            stages.getStage(stageIndex).addFinishAction(operator::finishSlices);
         }
     }
 

@@ -4,8 +4,6 @@ import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.output.DownstreamQueries;
 import io.bullpen.dataflow.graph.output.OutputCollector;
 import io.bullpen.dataflow.graph.state.GraphMemory;
-import io.bullpen.dataflow.graph.state.KeyedNode;
-import io.bullpen.dataflow.graph.state.OperatorLinks;
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.exchange.KeyClusters;
@@ -85,15 +83,14 @@ final class OperatorFactory {
     }
 
     /** Returns the node that has the state of {@code frames}, whose operators are like {@code plan} and have {@code memberIds}. */
-    KeyedNode addGroupNode(
+    StatefulNode addGroupNode(
             PhysicalOperator.Over plan,
             List<String> memberIds,
             FrameGroup frames,
             Fragment fragment,
             NodeOutput input) {
-        var links = new OperatorLinks(input, _ -> {}, memory.getPages().getStateStore());
-        var predecessor = (KeyedNode) previous.statefulNodes().get(plan.groupId());
-        KeyedNode node = KeyedNode.ofGroup(plan, frames, links, memory, predecessor);
+        StatefulNode predecessor = previous.statefulNodes().get(plan.groupId());
+        StatefulNode node = StatefulNode.ofGroup(plan, frames, input, memory, predecessor);
         memberIds.forEach(id -> state.groupIdsByNodeId().put(id, plan.groupId()));
         registerNode(node, fragment, input);
         return node;
@@ -179,14 +176,7 @@ final class OperatorFactory {
             NodeOutput input,
             BatchConsumer downstream) {
         StatefulNode predecessor = previous.statefulNodes().get(nodeId);
-        StatefulNode stateful = predecessor != null && predecessor.tryReattach(operator, input, downstream, memory)
-                ? predecessor
-                : StatefulNode.create(
-                        nodeId,
-                        operator,
-                        new OperatorLinks(input, downstream, memory.getPages().getStateStore()),
-                        memory,
-                        predecessor);
+        StatefulNode stateful = StatefulNode.create(nodeId, operator, input, downstream, memory, predecessor);
         registerNode(stateful, fragment, input);
         return stateful;
     }

@@ -1,8 +1,8 @@
 package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.edge.StageMessage;
-import io.bullpen.dataflow.graph.state.StateFileReader;
-import io.bullpen.dataflow.graph.state.StateFileWriter;
+import io.bullpen.dataflow.graph.state.NodeState;
+import io.bullpen.dataflow.graph.state.StateFileFormat;
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.memory.PageList;
@@ -116,14 +116,13 @@ public final class OperatorGraph implements TaskGraph {
     }
 
     @Override
-    public CompletableFuture<PageList> startWritingState(int stageIndex, int chainLength) {
+    public CompletableFuture<PageList> startWritingState(int stageIndex) {
         List<CompletableFuture<PageList>> sections = new ArrayList<>();
         for (Fragment fragment : parts.getFragments()) {
             Stage stage = fragment.getStages().findStage(stageIndex);
             if (stage != null) {
                 sections.add(fragment.runAfterStage(
-                        stage,
-                        () -> stage.writeState(chainLength, parts.context().pages())));
+                        stage, () -> stage.writeState(parts.context().pages().getStateStore())));
             }
         }
         return Futures.collectAll(sections).thenApply(written -> {
@@ -149,12 +148,12 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public PageList writeQueryState(List<String> nodeIds) {
-        return StateFileWriter.writeQueryState(
+        return StateFileFormat.writeQueryState(
                 nodeIds.stream()
                         .map(id -> Objects.requireNonNull(
                                 parts.state().statefulNodes().get(id), id))
                         .toList(),
-                parts.memory().getPages());
+                parts.context().pages().getStateStore());
     }
 
     @Override
@@ -163,7 +162,7 @@ public final class OperatorGraph implements TaskGraph {
         stored.takeNodeStates().forEach((name, state) -> {
             String nodeId = nodeIds.get(Integer.parseInt(name));
             // Two OVER operators of a query can be in one group, whose state is then saved for each.
-            boolean isRepeated = state.hasSpaces() && !restoredIds.add(nodeId);
+            boolean isRepeated = state instanceof NodeState.Paged && !restoredIds.add(nodeId);
             listStatefulNodes(queryId).stream()
                     .filter(node -> !isRepeated && node.getId().equals(nodeId))
                     .findFirst()
@@ -193,9 +192,7 @@ public final class OperatorGraph implements TaskGraph {
             workByFragment.put(id, fragment.takeWork());
             nanosByNodeId.putAll(fragment.getTimer().computeNanosByNode());
         });
-        return !StatefulNode.hasSnapshotNodes(parts.plan().getOriginalPlan())
-                && parts.divisions()
-                        .reviseDivision(parts.plan(), workByFragment, threadWork, threadCount, nanosByNodeId)
+        return parts.divisions().reviseDivision(parts.plan(), workByFragment, threadWork, threadCount, nanosByNodeId)
                 && !parts.plan().hasSlices();
     }
 
@@ -257,9 +254,9 @@ public final class OperatorGraph implements TaskGraph {
         return nanosByQuery;
     }
 
-    private void restoreNode(StatefulNode node, StateFileReader.NodeState state) {
-        if (state.getExhaustion() != null) {
-            throw state.getExhaustion().withQueryIds(listQueryIds(node));
+    private void restoreNode(StatefulNode node, NodeState state) {
+        if (state instanceof NodeState.Discarded(MemoryExhaustedException exhaustion)) {
+            throw exhaustion.withQueryIds(listQueryIds(node));
         }
         try {
             node.restoreState(
@@ -316,7 +313,6 @@ public final class OperatorGraph implements TaskGraph {
                         .toList(),
                 outputs.stream().flatMap(output -> output.chunks().stream()).toList(),
                 outputs.stream().mapToLong(StageOutput::computedRowCount).sum(),
-                parts.memory().takeLargestLoadBytes(),
                 outputs.stream().mapToLong(StageOutput::busyNanos).sum());
     }
 }

@@ -2,7 +2,7 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.output.DownstreamQueries;
-import io.bullpen.dataflow.graph.state.KeyedNode;
+import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
@@ -22,7 +22,7 @@ final class OverGroups {
     private final Map<String, Group> groupsById = new HashMap<>();
 
     /** {@code guard} is that of the queries of all {@code plans}. */
-    record Group(List<PhysicalOperator.Over> plans, FrameGroup frames, KeyedNode node, OperatorGuard guard) {}
+    record Group(List<PhysicalOperator.Over> plans, FrameGroup frames, StatefulNode node, OperatorGuard guard) {}
 
     record Member(Group group, OverOperator operator, OperatorGuard guard) {}
 

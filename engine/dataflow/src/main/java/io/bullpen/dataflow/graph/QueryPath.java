@@ -54,16 +54,19 @@ record QueryPath(
         long stateBytes = 0;
         long stateShareBytes = 0;
         long pinnedShareBytes = 0;
+        long heapShareBytes = 0;
         for (StateUse state : states) {
             StateUse.Sizes sizes = state.sizes().get();
             stateBytes += sizes.retainedBytes();
             stateShareBytes += sizes.retainedBytes() / queryCounts.getOrDefault(state, 1L);
             pinnedShareBytes += sizes.pinnedBytes() / queryCounts.getOrDefault(state, 1L);
+            heapShareBytes += sizes.heapBytes() / queryCounts.getOrDefault(state, 1L);
         }
         return new TaskGraph.QueryUsage(
                 stateBytes,
                 stateShareBytes,
                 pinnedShareBytes,
+                heapShareBytes,
                 joins.stream()
                         .map(Supplier::get)
                         .filter(dropped -> dropped.rowCount() > 0)

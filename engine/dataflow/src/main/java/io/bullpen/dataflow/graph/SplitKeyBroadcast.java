@@ -2,8 +2,8 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.data.ByteSlice;
 import io.bullpen.dataflow.graph.state.StatefulNode;
+import io.bullpen.runtime.KeyFilter;
 import io.bullpen.runtime.StageLink;
-import io.bullpen.runtime.StatefulOperator;
 import java.util.Arrays;
 
 /**
@@ -12,24 +12,18 @@ import java.util.Arrays;
  */
 final class SplitKeyBroadcast {
     private final StatefulNode join;
-    private final StatefulOperator.KeyFilter slicedKeys;
-    private final StatefulOperator.KeyFilter ownKeys;
+    private final KeyFilter slicedKeys;
+    private final KeyFilter ownKeys;
     private final StageLink.Outbox outbox;
     private final int taskCount;
     private boolean sent;
 
     /** {@code link} leads to the stage of {@code join}. */
-    SplitKeyBroadcast(
-            StatefulNode join,
-            StatefulOperator.KeyFilter slicedKeys,
-            StatefulOperator.KeyFilter ownKeys,
-            StageLink link,
-            int taskCount) {
+    SplitKeyBroadcast(StatefulNode join, KeyFilter slicedKeys, KeyFilter ownKeys, StageLink link, int taskCount) {
         this.join = join;
         this.slicedKeys = slicedKeys;
         this.ownKeys = ownKeys;
         this.taskCount = taskCount;
-        join.setSlicedKeys(slicedKeys);
         outbox = link.addChannel(frames -> frames.forEach(frame -> join.importKeys(frame.bytes())));
     }
 

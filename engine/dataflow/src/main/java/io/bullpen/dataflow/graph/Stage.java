@@ -1,13 +1,13 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.dataflow.graph.state.StateFileWriter;
+import io.bullpen.dataflow.graph.state.StateFileFormat;
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.dataflow.memory.PageList;
-import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.runtime.StageChannel;
 import io.bullpen.runtime.StageLink;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.StepListener;
+import io.bullpen.state.StateStore;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
@@ -119,8 +119,8 @@ final class Stage {
         return statefulNodes.stream().mapToLong(StatefulNode::getRetainedBytes).sum();
     }
 
-    PageList writeState(int chainLength, PageStore store) {
-        return StateFileWriter.writeCheckpoint(statefulNodes, chainLength, store);
+    PageList writeState(StateStore store) {
+        return StateFileFormat.writeCheckpoint(statefulNodes, store);
     }
 
     Step getStep() {

@@ -61,16 +61,15 @@ public interface TaskGraph {
 
     /**
      * Returns the state of {@code stage} after the step that it has started last, which is a cut. Those of a checkpoint's stages are
-     * concatenated into one state file. An operator writes a snapshot first and then at least once in every
-     * {@code chainLength} checkpoints, and deltas otherwise.
+     * concatenated into one state file.
      */
-    CompletableFuture<PageList> startWritingState(int stage, int chainLength);
+    CompletableFuture<PageList> startWritingState(int stage);
 
-    default PageList writeState(int stage, int chainLength) {
-        return Futures.awaitResult(startWritingState(stage, chainLength));
+    default PageList writeState(int stage) {
+        return Futures.awaitResult(startWritingState(stage));
     }
 
-    /** Adds this task's keys from the last {@code chainLength} state files of one earlier task, and releases those. */
+    /** Adds this task's keys from the state of one earlier task, and releases the rest. */
     void restoreState(StoredState stored);
 
     /** Returns a snapshot of the nodes {@code nodeIds} of one query, after all stages have finished a cut. */
@@ -106,7 +105,7 @@ public interface TaskGraph {
     /** Returns the size of the state, in memory and on disk. */
     long getRetainedBytes();
 
-    /** Measures the buffers of stateless operators, and evicts state if the worker's account is overdrawn. */
+    /** Reserves the buffers of stateless operators. */
     void reconcileMemory();
 
     /** Returns the usage of each query, by query ID. A shared operator counts for each of its queries. */
@@ -122,9 +121,15 @@ public interface TaskGraph {
      * The state of a query's operators, and the rows that its inner joins have dropped under the current plan.
      *
      * @param stateShareBytes as {@code stateBytes}, with each shared operator divided equally among its queries
-     * @param pinnedShareBytes the memory that no eviction can free, divided in the same way
+     * @param pinnedShareBytes the memory of pages that no eviction can free, divided in the same way
+     * @param heapShareBytes the heap that the operators cannot give back, divided in the same way
      */
-    record QueryUsage(long stateBytes, long stateShareBytes, long pinnedShareBytes, List<DroppedRows> droppedRows) {}
+    record QueryUsage(
+            long stateBytes,
+            long stateShareBytes,
+            long pinnedShareBytes,
+            long heapShareBytes,
+            List<DroppedRows> droppedRows) {}
 
     /** The source rows of one step. */
     interface SourceRows {
@@ -140,15 +145,9 @@ public interface TaskGraph {
      *
      * @param messages the possibly empty input of the next stage, by task index
      * @param computedRowCount the input rows of frames, windows and result encoders, once per operator
-     * @param loadedBytes the most evicted state that an operator has loaded at a time
      * @param busyNanos the duration of all work items together
      */
-    record StageOutput(
-            List<StageMessage> messages,
-            List<PagedChunk> chunks,
-            long computedRowCount,
-            long loadedBytes,
-            long busyNanos) {
+    record StageOutput(List<StageMessage> messages, List<PagedChunk> chunks, long computedRowCount, long busyNanos) {
         /** Returns all chunks in memory, and releases their pages. */
         public List<OutputChunk> takeChunks() {
             return chunks.stream().map(PagedChunk::takeChunk).toList();

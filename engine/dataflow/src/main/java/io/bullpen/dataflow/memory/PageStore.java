@@ -53,7 +53,7 @@ public final class PageStore implements AutoCloseable {
 
     /** Returns a thread's share of the disk's capacity. */
     public long measureDiskShareBytes() {
-        return file.getDisk().measureThreadShareBytes();
+        return store.measureDiskShareBytes();
     }
 
     public long getDiskBytes() {
@@ -89,7 +89,7 @@ public final class PageStore implements AutoCloseable {
      *
      * @throws MemoryExhaustedException if the memory is exhausted too
      */
-    public Page addColdPage(ByteSlice bytes) {
+    private Page addColdPage(ByteSlice bytes) {
         if (bytes.length() == 0) {
             return Page.of(ByteSlice.EMPTY);
         }

@@ -18,12 +18,12 @@ public record CheckpointPart(
         long changedBytes,
         long appendedBytes)
         implements ShardMessage {
-    /** The state files from which one shard can be restored, oldest first, and the sizes of its new files. */
-    public record TaskFiles(List<Checkpoint.StateFile> files, long changedBytes, long appendedBytes) {}
+    /** The state file of one shard, and the sizes of its new files. */
+    public record TaskFiles(Checkpoint.StateFile file, long changedBytes, long appendedBytes) {}
 
     public static CheckpointPart ofShard(List<SourcePoint> replayPoints, TaskFiles task) {
         return new CheckpointPart(
-                replayPoints, List.of(task.files()), List.of(), task.changedBytes(), task.appendedBytes());
+                replayPoints, List.of(List.of(task.file())), List.of(), task.changedBytes(), task.appendedBytes());
     }
 
     /** Adds the part of the shards that follow these. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -58,8 +59,16 @@ public record QueryDiagnostics(
                 droppedRows.put(queryId, usage.droppedRows());
             }
         });
-        stateViolations.putAll(
-                findPinnedViolation(usageByQuery, Math.max(MIN_PINNED_LIMIT_BYTES, settings.getMaxResidentBytes())));
+        stateViolations.putAll(findMemoryViolation(
+                usageByQuery,
+                TaskGraph.QueryUsage::pinnedShareBytes,
+                settings.getMaxResidentBytes(),
+                "the indexes of its keys"));
+        stateViolations.putAll(findMemoryViolation(
+                usageByQuery,
+                TaskGraph.QueryUsage::heapShareBytes,
+                settings.getMaxHeapStateBytes(),
+                "its values on the heap"));
         long minTotalBytes = Math.min(settings.maxStateBytes(), settings.getMaxResidentBytes()) / 8;
         Map<Integer, StateViolation> violations = new TreeMap<>();
         stateViolations.forEach((queryId, reason) -> violations.put(
@@ -106,22 +115,22 @@ public record QueryDiagnostics(
         return queryIds;
     }
 
-    /** Returns the query with the most memory that cannot move to disk, if all together have more than {@code limitBytes}. */
-    private static Map<Integer, String> findPinnedViolation(
-            Map<Integer, TaskGraph.QueryUsage> usageByQuery, long limitBytes) {
-        if (usageByQuery.values().stream()
-                        .mapToLong(TaskGraph.QueryUsage::pinnedShareBytes)
-                        .sum()
-                <= limitBytes) {
+    /** Returns the query with the most memory that cannot move to disk, if all together have more than {@code maxBytes}. */
+    private static Map<Integer, String> findMemoryViolation(
+            Map<Integer, TaskGraph.QueryUsage> usageByQuery,
+            ToLongFunction<TaskGraph.QueryUsage> size,
+            long maxBytes,
+            String subject) {
+        long limitBytes = Math.max(MIN_PINNED_LIMIT_BYTES, maxBytes);
+        if (usageByQuery.values().stream().mapToLong(size).sum() <= limitBytes) {
             return Map.of();
         }
-        Map.Entry<Integer, TaskGraph.QueryUsage> largest = Collections.max(
-                usageByQuery.entrySet(),
-                Comparator.comparingLong(entry -> entry.getValue().pinnedShareBytes()));
+        Map.Entry<Integer, TaskGraph.QueryUsage> largest =
+                Collections.max(usageByQuery.entrySet(), Map.Entry.comparingByValue(Comparator.comparingLong(size)));
         return Map.of(
                 largest.getKey(),
-                "its largest key and its index of keys on disk need %d bytes of memory in one task, and all queries together may have %d bytes; add workers or heap"
-                        .formatted(largest.getValue().pinnedShareBytes(), limitBytes));
+                "%s need %d bytes of memory in one shard, and all queries together may have %d bytes; add workers or heap"
+                        .formatted(subject, size.applyAsLong(largest.getValue()), limitBytes));
     }
 
     private static Map<Integer, Long> selectLargestShares(

@@ -16,7 +16,6 @@ import java.nio.file.Path;
  * @param maxStateBytes a thread's share of the state that its worker holds in memory and on disk, if the disk has room.
  *     It is also the default of a query's {@code 'max-state'}.
  * @param maxFetchBytes the stored bytes that a reader requests at a time, over all of its partitions
- * @param chainLength the number of checkpoints over which all operators write a full snapshot
  * @param maxSingleRowTasks the most tasks that exchange rows without relays; it must be the same on every worker
  */
 public record TaskSettings(
@@ -30,25 +29,14 @@ public record TaskSettings(
         long maxPageBytes,
         long maxStateBytes,
         int maxFetchBytes,
-        int chainLength,
         int maxSingleRowTasks,
         Path spillDirectory) {
     public static final int DEFAULT_CHECKPOINT_INTERVAL_MILLIS = 5000;
-
-    public static final int DEFAULT_CHAIN_LENGTH = 6;
 
     /** The product of steps per second and the side of the grid, to which a task's message rate is proportional. */
     private static final int MAX_GRID_STEP_RATE = 42;
 
     private static final int MAX_FETCH_INTERVAL_MILLIS = 40;
-
-    /** Has as much memory for pages as in the account. The recorder of upgrade fixtures calls this in every release. */
-    public TaskSettings(
-            int stepIntervalMillis, int latencyTargetMillis, int checkpointIntervalMillis, int maxStepRows, long maxStepBytes,
-            long maxBufferedBytes, long maxMemoryBytes, long maxStateBytes, int maxFetchBytes, int chainLength, int maxSingleRowTasks, Path spillDirectory) {
-        this(stepIntervalMillis, latencyTargetMillis, checkpointIntervalMillis, maxStepRows, maxStepBytes, maxBufferedBytes,
-                maxMemoryBytes, maxMemoryBytes, maxStateBytes, maxFetchBytes, chainLength, maxSingleRowTasks, spillDirectory);
-    }
 
     /** Returns the defaults for a thread with {@code heapBytes} of heap, and half as much memory for pages. */
     public static TaskSettings forHeap(long heapBytes, Path spillDirectory) {
@@ -67,7 +55,6 @@ public record TaskSettings(
                 maxPageBytes,
                 Math.max(heapBytes, maxPageBytes) * 32,
                 Math.clamp(heapBytes >> 7, 1 << 18, 4 << 20),
-                DEFAULT_CHAIN_LENGTH,
                 32,
                 spillDirectory);
     }
@@ -106,7 +93,6 @@ public record TaskSettings(
                 maxPageBytes,
                 maxStateBytes,
                 maxFetchBytes,
-                chainLength,
                 maxSingleRowTasks,
                 spillDirectory);
     }

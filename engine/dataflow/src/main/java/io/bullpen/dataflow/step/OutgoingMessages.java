@@ -25,9 +25,7 @@ final class OutgoingMessages {
     private List<StageMessage> messages;
     private long byteCount;
 
-    /** {@code loadedBytes} of evicted state count as sent, so that they limit the rows of later steps too. */
-    OutgoingMessages(int sender, List<StageMessage> messages, long loadedBytes, long maxStepBytes) {
-        byteCount = loadedBytes;
+    OutgoingMessages(int sender, List<StageMessage> messages, long maxStepBytes) {
         this.sender = sender;
         this.messages = messages;
         maxRoundBytes = 2 * maxStepBytes;

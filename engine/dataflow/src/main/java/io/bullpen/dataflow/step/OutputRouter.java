@@ -51,7 +51,7 @@ public final class OutputRouter {
             writersByQuery.keySet().retainAll(catalog.queries().keySet());
             policiesByQuery.keySet().retainAll(catalog.queries().keySet());
         }
-        var outgoing = new OutgoingMessages(shard, output.messages(), output.loadedBytes(), maxStepBytes);
+        var outgoing = new OutgoingMessages(shard, output.messages(), maxStepBytes);
         for (PagedChunk chunk : output.chunks()) {
             QueryEntry entry = Objects.requireNonNull(catalog.queries().get(chunk.queryId()));
             Optional<QueryFailure> failure = catalog.findFailure(entry.topic());

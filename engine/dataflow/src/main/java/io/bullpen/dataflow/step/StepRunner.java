@@ -175,7 +175,7 @@ public final class StepRunner {
         });
         if (step.getAnnouncement().checkpoint()) {
             CompletableFuture<Long> outputMillis = output.thenApply(_ -> scope.getElapsedMillis());
-            CompletableFuture<PageList> state = graph.startWritingState(stage, store.getChainLength());
+            CompletableFuture<PageList> state = graph.startWritingState(stage);
             step.addState(state);
             scope.whenDone(
                     state.thenCombine(outputMillis, (_, startMillis) -> scope.getElapsedMillis() - startMillis),

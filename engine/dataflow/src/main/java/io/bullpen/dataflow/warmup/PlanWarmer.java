@@ -130,7 +130,7 @@ public final class PlanWarmer {
             chunk.records().release();
         }
         if (step.cut()) {
-            graph.writeState(stage, TaskSettings.DEFAULT_CHAIN_LENGTH).release();
+            graph.writeState(stage).release();
         }
         return output;
     }

@@ -12,8 +12,9 @@ import io.bullpen.simulation.SimulatedBlobStore;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
+import io.bullpen.state.EntryLog;
 import io.bullpen.state.StateFreezer;
-import io.bullpen.state.StateLog;
+import io.bullpen.state.StateSpace;
 import io.bullpen.state.StateStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,12 +24,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PageUploaderTest {
     private static final int OWNER_ID = 1;
     private static final int CHECKPOINT_COUNT = 40;
+    private static final int PAGE_BYTES = 1 << 16;
     private static final int APPENDED_BYTES = 2 << 20;
 
     private final Simulator simulator = new Simulator(1);
     private final StateStore store = StateStore.createUnlimited();
-    private final StateLog longLog = store.createLog();
-    private final StateLog shortLog = store.createLog();
+    private final StateSpace space = store.createSpace();
+    private final EntryLog longLog = space.openLog("long");
+    private final EntryLog shortLog = space.openLog("short");
 
     /** The bytes of the pages of each checkpoint. */
     private final List<Long> uploadedBytes = new ArrayList<>();
@@ -50,7 +53,7 @@ class PageUploaderTest {
     @ValueSource(booleans = {false, true})
     void boundsTheGarbageThatOldPagesKeep(boolean usesBlobs) {
         writeCheckpoints(usesBlobs, () -> {
-            longLog.appendBytes(new byte[1 << 16], 0, 1 << 16);
+            longLog.appendEntry(PAGE_BYTES);
             slideLog(shortLog, 1);
         });
 
@@ -60,10 +63,12 @@ class PageUploaderTest {
                 .isLessThan(CHECKPOINT_COUNT * APPENDED_BYTES * 3L / 2);
     }
 
-    private static void slideLog(StateLog log, int checkpointCount) {
-        log.appendBytes(new byte[APPENDED_BYTES], 0, APPENDED_BYTES);
-        if (log.getLiveBytes() > (long) checkpointCount * APPENDED_BYTES) {
-            log.discardBytes(log.getEndAddress() - log.getLiveBytes(), APPENDED_BYTES);
+    private static void slideLog(EntryLog log, int checkpointCount) {
+        for (int appendedBytes = 0; appendedBytes < APPENDED_BYTES; appendedBytes += PAGE_BYTES) {
+            log.appendEntry(PAGE_BYTES);
+            if (log.getLiveBytes() > (long) checkpointCount * APPENDED_BYTES) {
+                log.discardBefore(log.getNextPosition(log.getFirstPosition(), PAGE_BYTES));
+            }
         }
     }
 
@@ -82,7 +87,7 @@ class PageUploaderTest {
         for (int number = 0; number < CHECKPOINT_COUNT; number++) {
             change.run();
             StateFreezer freezer = StateFreezer.forCheckpoint(store);
-            freezer.freezeSpaces(List.of(longLog.getSpace(), shortLog.getSpace()));
+            freezer.freezeSpaces(List.of(space));
             PageUploader.Upload upload = simulator.awaitResult(uploader.uploadFiles(
                     new CheckpointWriter.Target(OWNER_ID, 0, "file" + number), freezer.listFiles()));
             uploadedBytes.add(upload.uploadedBytes());

@@ -39,7 +39,6 @@ final class GraphDriver {
     private final GraphScenario scenario;
     private final Random random;
     private final Random memoryRandom;
-    private final int chainLength;
     private final CollectedOutput output = new CollectedOutput();
     private final List<Runnable> waitingItems = new ArrayList<>();
     private final WorkQueue queue = WorkQueue.ofExecutor(waitingItems::add);
@@ -49,7 +48,7 @@ final class GraphDriver {
         private final List<BoxedSource> sources = workload.streams().stream()
                 .map(table -> new BoxedSource(table, random))
                 .toList();
-        private final List<PageList> stateFiles = new ArrayList<>();
+        private ByteSlice stateFile;
         private final Map<Integer, ByteSlice> pageFiles = new HashMap<>();
         private final PageStore pages = new PageStore(
                 new MemoryAccount(memoryRandom.nextBoolean() ? 1L << 40 : 1L << memoryRandom.nextInt(10, 20), 1),
@@ -61,7 +60,6 @@ final class GraphDriver {
         this.workload = workload;
         this.scenario = scenario;
         this.random = random;
-        chainLength = random.nextInt(1, 5);
         memoryRandom = new Random(scenario.getEndNanos());
     }
 
@@ -213,7 +211,7 @@ final class GraphDriver {
     private void writeStateFile(DrivenTask task) {
         PageList file = new PageList();
         for (int stage = 0; stage < task.graph.getStageCount(); stage++) {
-            file.addPages(awaitResult(task.graph.startWritingState(stage, chainLength)));
+            file.addPages(awaitResult(task.graph.startWritingState(stage)));
         }
         for (PageFile pageFile : file.listPageFiles()) {
             if (pageFile.isFrozen()) {
@@ -224,25 +222,17 @@ final class GraphDriver {
                 .keySet()
                 .retainAll(
                         file.listPageFiles().stream().map(PageFile::getNumber).toList());
-        task.stateFiles.add(file);
-        if (task.stateFiles.size() > chainLength) {
-            task.stateFiles.removeFirst().release();
-        }
+        task.stateFile = file.readBytes(0, Integer.MAX_VALUE);
     }
 
-    /** The pages of logs are fetched when they are first read. Until then, checkpoints name the restored file. */
+    /** The pages are fetched when they are first read. Until then, checkpoints name the restored file. */
     private StoredState readFiles(DrivenTask writer, DrivenTask reader) {
-        StoredState state = new StoredState();
-        for (PageList file : writer.stateFiles) {
-            file.forEachPage(0, file.getLength(), page -> state.addPage(page.retain()));
-            state.finishFile();
-        }
-        state.openLogs(reader.pages.getStateStore(), tasks.indexOf(writer), tasks.size())
-                .forEach((number, file) -> {
-                    file.retire();
-                    file.setSource(() -> writer.pageFiles.get(number));
-                    reader.pageFiles.put(file.getNumber(), writer.pageFiles.get(number));
-                });
+        StoredState state = new StoredState(reader.pages.getStateStore(), tasks.indexOf(writer), tasks.size());
+        state.addFile(PageList.of(writer.stateFile)).getPageFiles().forEach((number, file) -> {
+            file.retire();
+            file.setSource(() -> writer.pageFiles.get(number));
+            reader.pageFiles.put(file.getNumber(), writer.pageFiles.get(number));
+        });
         return state;
     }
 }

@@ -73,7 +73,6 @@ class KeyCacheTest {
                         .isNotEmpty();
                 graph.reconcileMemory();
             }
-            pages.getReservation().setPeakBytes(0);
             return pages.getReservation().getReservedBytes() - graph.getRetainedBytes();
         }
     }

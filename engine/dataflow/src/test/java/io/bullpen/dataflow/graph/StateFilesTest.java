@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.dataflow.graph.state.StoredState;
-import io.bullpen.dataflow.memory.Page;
+import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
@@ -13,6 +13,7 @@ import io.bullpen.plan.table.DataFormat;
 import io.bullpen.planner.Planner;
 import io.bullpen.sql.SqlText;
 import io.bullpen.sql.binder.QueryTranslator;
+import io.bullpen.state.StateStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class StateFilesTest {
-    private static final int CHAIN_LENGTH = 3;
-
     private TaskGraph graph;
 
     @BeforeEach
@@ -31,7 +30,7 @@ class StateFilesTest {
         GraphWorkload workload =
                 new TradeWorkloads(new Random(1)).createWorkload(TradeWorkloads.DIRECTORY.resolve("basic.sql"), 0);
         List<StandingQuery> queries = new ArrayList<>();
-        for (int seconds = 1; seconds <= 2 * CHAIN_LENGTH; seconds++) {
+        for (int seconds = 1; seconds <= 6; seconds++) {
             String sql =
                     "SELECT AVG(price) OVER (PARTITION BY symbol ORDER BY trade_time ROWS 5 PRECEDING) AS mean FROM trades WHERE quantity > "
                             + seconds;
@@ -43,10 +42,10 @@ class StateFilesTest {
 
     @Test
     void rejectsAnUnknownVersion() {
-        ByteSlice file = graph.writeState(1, CHAIN_LENGTH).readBytes(0, Integer.MAX_VALUE);
+        ByteSlice file = graph.writeState(1).readBytes(0, Integer.MAX_VALUE);
         ByteWriter.putVarint(file.array(), file.offset(), 9);
         assertThatThrownBy(() -> graph.restoreState(
-                        new StoredState().addPage(Page.of(file)).finishFile()))
+                        new StoredState(StateStore.createUnlimited(), 0, 1).addFile(PageList.of(file))))
                 .hasMessageContaining("version 9");
     }
 }

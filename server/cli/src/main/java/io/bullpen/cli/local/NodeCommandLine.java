@@ -1,13 +1,10 @@
 package io.bullpen.cli.local;
 
 import io.bullpen.cli.common.MemorySizes;
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -43,7 +40,8 @@ record NodeCommandLine(ClusterTopology topology, LocalNode node) {
                                 "quorum", formatQuorum(),
                                 "sync", topology.sync());
                     case COORDINATOR -> Map.of("sql-port", node.getClientPort(), "http-port", node.getHttpPort());
-                    case WORKER -> Map.of("threads", topology.resolveThreadCount(), "memory", (chooseWorkerBytes() >> 20) + "m");
+                    case WORKER ->
+                        Map.of("threads", topology.resolveThreadCount(), "memory", (chooseWorkerBytes() >> 20) + "m");
                 });
         // The node inherits the environment, which may configure another host.
         options.put("host", LocalNode.HOST);

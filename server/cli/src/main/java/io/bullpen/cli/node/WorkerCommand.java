@@ -1,9 +1,8 @@
 package io.bullpen.cli.node;
 
-import io.bullpen.cli.common.MemorySizes;
 import com.sun.management.HotSpotDiagnosticMXBean;
-import java.lang.management.ManagementFactory;
 import io.bullpen.cli.common.CommandException;
+import io.bullpen.cli.common.MemorySizes;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.worker.Worker;
 import io.bullpen.dataflow.protocol.TaskSettings;
@@ -13,6 +12,7 @@ import io.bullpen.environment.ThreadScheduler;
 import io.bullpen.security.Credentials;
 import io.bullpen.session.read.SegmentScanner;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.Callable;

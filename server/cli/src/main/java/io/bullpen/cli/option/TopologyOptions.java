@@ -35,7 +35,8 @@ public final class TopologyOptions {
     @Option(
             names = "--worker-heap",
             paramLabel = "SIZE",
-            description = "Memory per worker for its heap and its state together, such as 4g. Default: all workers share half of the machine.")
+            description =
+                    "Memory per worker for its heap and its state together, such as 4g. Default: all workers share half of the machine.")
     private @Nullable String workerHeap;
 
     @Option(

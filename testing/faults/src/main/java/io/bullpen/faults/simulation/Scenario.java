@@ -115,9 +115,9 @@ public final class Scenario {
                 1 << random.nextInt(8, beginsWithStall ? 11 : 16),
                 random.nextInt(8) == 0 ? 256 : 1 << 20,
                 seed % 3 == 0 ? 1 << 12 : 1 << 30,
+                seed % 3 == 0 ? 1 << random.nextInt(12, 16) : 1 << 30,
                 random.nextInt(8) == 0 ? 1 << random.nextInt(8, 14) : Long.MAX_VALUE,
                 1 << random.nextInt(8, beginsWithStall ? 10 : 14),
-                random.nextInt(1, 5),
                 random.nextInt(2, 6),
                 spillDirectory);
         cluster = new SimulatedCluster(

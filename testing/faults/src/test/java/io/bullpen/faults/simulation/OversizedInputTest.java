@@ -41,7 +41,7 @@ class OversizedInputTest extends ClusterFixture implements ClusterInternals {
                         .formatted(DAILY));
         execute("CREATE QUERY totals AS " + TOTALS);
         cluster.startWorker("second", 1);
-        runCheckedFeed(5, 1700, 2000);
+        runCheckedFeed(10, 1700, 2000);
         execute("CREATE QUERY recent AS " + TOTALS.replace("UNBOUNDED", "3"));
         runCheckedFeed(2, 1700, 2000);
 

@@ -92,8 +92,8 @@ final class ReleaseRecorder {
                         64 << 20,
                         1 << 30,
                         1 << 30,
+                        1 << 30,
                         1 << 20,
-                        6,
                         3,
                         Path.of(System.getProperty("java.io.tmpdir"))));
         log = cluster.getLog();

@@ -8,7 +8,6 @@ import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.graph.TaskLocation;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
-import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.dataflow.step.Sequencer;
 import io.bullpen.dataflow.step.StepRunner;
 import io.bullpen.environment.Futures;
@@ -140,7 +139,7 @@ final class GraphTasks implements AutoCloseable {
         long byteCount = 0;
         for (TaskGraph graph : graphs) {
             for (int stage = 0; stage < graph.getStageCount(); stage++) {
-                PageList state = graph.writeState(stage, TaskSettings.DEFAULT_CHAIN_LENGTH);
+                PageList state = graph.writeState(stage);
                 byteCount += state.getLength()
                         + state.listPageFiles().stream()
                                 .filter(PageFile::isFrozen)

@@ -3,6 +3,10 @@ package io.bullpen.dataflow.graph.state;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.dataflow.graph.state.StateFileFormat.EntryHeader;
+import io.bullpen.dataflow.graph.state.StateFileFormat.SectionHeader;
+import io.bullpen.dataflow.graph.state.legacy.EvictedPage;
+import io.bullpen.dataflow.graph.state.legacy.SnapshotChain;
 import io.bullpen.dataflow.memory.Page;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.state.StateRestorer;
@@ -50,53 +54,49 @@ public final class StateFileFilter {
             }
             offset += byteCount;
             remainingBytes -= byteCount;
-        } while (input.getLength() - offset >= (inputComplete ? 1 : StateFileReader.MAX_HEADER_BYTES)
+        } while (input.getLength() - offset >= (inputComplete ? 1 : StateFileFormat.MAX_HEADER_BYTES)
                 && tryReadHeader(output));
         input.releaseBefore(offset);
         if (inputComplete) {
             // A stored file needs at least one record.
-            StateFileWriter.writeSectionHeader(output, 0);
+            StateFileFormat.writeSectionHeader(output, 0);
         }
         return output.toSlice();
     }
 
     /** Returns false if the header precedes a directory that has not arrived completely. */
     private boolean tryReadHeader(ByteWriter output) {
-        ByteSlice bytes = input.readBytes(offset, StateFileReader.MAX_HEADER_BYTES);
-        ByteReader header = new ByteReader(bytes);
         if (remainingEntryCount == 0) {
-            StateFileReader.checkVersion(header.readVarint());
-            remainingEntryCount = header.readVarintAsInt();
-            offset += bytes.length() - header.getRemaining();
+            SectionHeader section = SectionHeader.readHeader(input, offset);
+            remainingEntryCount = section.entryCount();
+            offset = section.entryOffset();
             return true;
         }
-        String newName = newNamesByName.get(header.readString());
-        int kind = header.readByte();
-        int length = header.readInt();
-        long contentOffset = offset + bytes.length() - header.getRemaining();
+        EntryHeader entry = EntryHeader.readHeader(input, offset);
+        String newName = newNamesByName.get(entry.name());
         long pageBytes = 0;
-        if ((kind == StateFileWriter.DIRECTORY || kind == StateFileWriter.LOGS)
-                && contentOffset + length > input.getLength()) {
-            return false;
-        }
-        if (kind == StateFileWriter.LOGS && newName != null) {
-            Arrays.stream(StateRestorer.readFileNumbers(new ByteReader(input.readBytes(contentOffset, length))))
-                    .forEach(pageFileNumbers::add);
-        }
-        if (kind == StateFileWriter.DIRECTORY) {
-            for (ByteReader directory = new ByteReader(input.readBytes(contentOffset, length));
-                    directory.getRemaining() > 0; ) {
-                pageBytes += StateFileReader.DirectoryEntry.readEntry(directory).length();
+        if (entry.kind() == StateFileFormat.PAGES || entry.kind() == SnapshotChain.DIRECTORY) {
+            if (entry.contentOffset() + entry.length() > input.getLength()) {
+                return false;
+            }
+            ByteSlice content = input.readBytes(entry.contentOffset(), entry.length());
+            if (entry.kind() == SnapshotChain.DIRECTORY) {
+                pageBytes = EvictedPage.readDirectory(content).stream()
+                        .mapToLong(EvictedPage::length)
+                        .sum();
+            } else if (newName != null) {
+                Arrays.stream(StateRestorer.readFileNumbers(new ByteReader(new ByteReader(content).readSlice())))
+                        .forEach(pageFileNumbers::add);
             }
         }
-        offset = contentOffset;
-        remainingBytes = length + pageBytes;
+        offset = entry.contentOffset();
+        remainingBytes = entry.length() + pageBytes;
         remainingEntryCount--;
         entrySelected = newName != null;
         if (newName != null) {
             // The number of selected entries is not known in advance, so each is a section.
-            StateFileWriter.writeSectionHeader(output, 1);
-            StateFileWriter.writeEntryHeader(output, newName, kind, length);
+            StateFileFormat.writeSectionHeader(output, 1);
+            StateFileFormat.writeEntryHeader(output, newName, entry.kind(), entry.length());
         }
         return true;
     }

@@ -1,102 +1,361 @@
 package io.bullpen.dataflow.graph.state;
 
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
-import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.dataflow.graph.state.legacy.SnapshotChain;
+import io.bullpen.exchange.Router;
+import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.KeyFilter;
 import io.bullpen.runtime.KeyedOperator;
 import io.bullpen.runtime.Operator;
-import io.bullpen.runtime.StatefulOperator;
+import io.bullpen.runtime.StateTransfers;
+import io.bullpen.runtime.Step;
 import io.bullpen.runtime.join.JoinOperator;
 import io.bullpen.runtime.keyed.WholeKeyOperator;
+import io.bullpen.runtime.over.FrameGroup;
+import io.bullpen.runtime.state.OperatorState;
+import io.bullpen.runtime.state.StoredKeys;
 import io.bullpen.runtime.window.WindowMergeOperator;
-import java.util.Objects;
+import io.bullpen.state.MemoryExhaustedException;
+import io.bullpen.state.StateFreezer;
+import io.bullpen.state.StateStore;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A stateful operator with its state. Both survive a plan change that leaves its record equal. */
-public sealed interface StatefulNode extends Operator permits KeyedNode, SnapshotNode {
-    /** Creates an empty operator, to which {@link #migrateState} later moves the state of {@code predecessor}. */
-    static StatefulNode create(
+/**
+ * A {@link KeyedOperator} and its state. A state that arrives for all keys of the shard is used as it is, with its pages and their
+ * stored files. The keys of any other are copied.
+ */
+public final class StatefulNode implements Operator {
+    /** A state below this fraction of a thread's pages is copied if it then shares the key table of other nodes. */
+    private static final int COPIED_STATE_DIVISOR = 256;
+
+    private final String id;
+    private final KeyedPlan keyedPlan;
+    private final KeyedOperator operator;
+    private final Supplier<KeyedOperator> factory;
+    private final StateStore store;
+    private final Map<ColumnReference, ColumnReader> outputs = new LinkedHashMap<>();
+    private final Consumer<BitSet> marker = this::markLiveKeys;
+    private final GraphMemory memory;
+    private final KeyDomain domain;
+    private @Nullable StatefulNode predecessor;
+
+    /** Is null until it is restored or first needed. */
+    private @Nullable OperatorState state;
+
+    private boolean isNew;
+    private long reservedBytes;
+
+    private StatefulNode(
             String id,
-            PhysicalOperator.Stateful operator,
-            OperatorLinks links,
+            PhysicalOperator.Stateful plan,
+            Supplier<KeyedOperator> factory,
+            NodeOutput input,
             GraphMemory memory,
             @Nullable StatefulNode predecessor) {
-        KeyedOperator keyed = createKeyedOperator(operator, links);
-        return keyed == null
-                ? new SnapshotNode(id, operator, links, memory, (SnapshotNode) predecessor)
-                : new KeyedNode(
-                        id,
-                        operator,
-                        keyed,
-                        () -> Objects.requireNonNull(createKeyedOperator(operator, links)),
-                        links,
-                        memory,
-                        (KeyedNode) predecessor);
+        this.id = id;
+        this.factory = factory;
+        this.memory = memory;
+        this.predecessor = predecessor;
+        operator = factory.get();
+        store = memory.getPages().getStateStore();
+        keyedPlan = KeyedPlan.of(plan);
+        domain = memory.getKeyDomains().getDomain(input, keyedPlan.keys());
+        isNew = predecessor == null || predecessor.isNew;
+        memory.addNode();
     }
 
-    /** Returns null for an operator that keeps its state on the heap. */
-    @SuppressWarnings("UnusedVariable")
-    private static @Nullable KeyedOperator createKeyedOperator(PhysicalOperator.Stateful plan, OperatorLinks links) {
-        return switch (plan) {
-            case PhysicalOperator.WindowMerge merge -> new WindowMergeOperator(merge, links, links);
-
-            case PhysicalOperator.WholeKey keyed -> WholeKeyOperator.create(keyed, links, links);
-
-            case PhysicalOperator.Join join -> new JoinOperator(join, links, links);
-
+    /** Creates an empty operator, to which {@link #migrateState} later moves the state of {@code predecessor}. */
+    public static StatefulNode create(
+            String id,
+            PhysicalOperator.Stateful plan,
+            NodeOutput input,
+            BatchConsumer downstream,
+            GraphMemory memory,
+            @Nullable StatefulNode predecessor) {
+        Supplier<KeyedOperator> factory = () -> switch (plan) {
+            case PhysicalOperator.WindowMerge merge -> new WindowMergeOperator(merge, input.getScope(), downstream);
+            case PhysicalOperator.WholeKey keyed -> WholeKeyOperator.create(keyed, input.getScope(), downstream);
+            case PhysicalOperator.Join join -> new JoinOperator(join, input.getScope(), downstream);
             case PhysicalOperator.Over _ -> throw new IllegalArgumentException("OVER has the node of its group");
         };
+        return new StatefulNode(id, plan, factory, input, memory, predecessor);
     }
 
-    /** Returns true if {@code plan} has a {@link SnapshotNode}. Those share memory, so their graph runs on one thread at a time. */
-    static boolean hasSnapshotNodes(PhysicalPlan plan) {
-        return plan.nodes().stream()
-                .map(PhysicalNode::operator)
-                .anyMatch(operator -> operator instanceof PhysicalOperator.Join);
+    /** Is {@link #create} for a group of OVER operators such as {@code plan}, whose keys must not be {@linkplain #exportKeys exported}. */
+    public static StatefulNode ofGroup(
+            PhysicalOperator.Over plan,
+            FrameGroup group,
+            NodeOutput input,
+            GraphMemory memory,
+            @Nullable StatefulNode predecessor) {
+        return new StatefulNode(plan.groupId(), plan, () -> group, input, memory, predecessor);
     }
 
-    String getId();
+    public String getId() {
+        return id;
+    }
 
-    Operator getInstance();
+    public KeyedOperator getInstance() {
+        return operator;
+    }
+
+    /** Returns the state, which is new if none has been restored. */
+    public OperatorState getState() {
+        if (state != null) {
+            return state;
+        }
+        OperatorState created = new OperatorState(domain.shareKeys(store), store.createSpace(), ByteSlice.EMPTY);
+        if (!tryAdoptState(created)) {
+            throw new IllegalStateException("the operator of node %s refuses a new state".formatted(id));
+        }
+        return created;
+    }
 
     /** Returns true until this node or a predecessor has restored state or begun a step. */
-    boolean isNew();
+    public boolean isNew() {
+        return isNew;
+    }
 
     /** Returns the size of the state, in memory and on disk. */
     @Override
-    long getRetainedBytes();
+    public long getRetainedBytes() {
+        return state == null ? 0 : state.getLiveBytes() + measureHeapBytes() + getKeyShareBytes(state);
+    }
 
-    /** Returns the memory that no eviction can free. */
-    long getPinnedBytes();
+    /** Returns the heap that the operator cannot give back. */
+    public long getHeapBytes() {
+        return state == null ? 0 : measureHeapBytes() - operator.getCacheBytes();
+    }
 
-    /** Keeps the keys that {@code filter} selects in memory, and all keys from each step's start to {@link #finishSlices}. */
-    default void setSlicedKeys(StatefulOperator.KeyFilter filter) {}
+    /** Returns the memory of pages that no eviction can free. */
+    public long getPinnedBytes() {
+        return state == null
+                ? 0
+                : state.getPinnedBytes()
+                        + state.getStoredKeys().getSpace().getPinnedBytes()
+                                / state.getStoredKeys().countMarkers();
+    }
 
-    /** Follows the calls that the slices of split keys make to the operator. */
-    void finishSlices();
+    @Override
+    public ColumnReader bindOutput(ColumnReference column) {
+        return outputs.computeIfAbsent(column, operator::bindOutput);
+    }
 
-    /** Moves this node into a new graph and returns true, if it can serve there as {@code newPlan}. */
-    default boolean tryReattach(
-            PhysicalOperator newPlan, NodeOutput input, BatchConsumer downstream, GraphMemory newMemory) {
-        return false;
+    @Override
+    public long getIdleEndNanos() {
+        return operator.getIdleEndNanos();
+    }
+
+    @Override
+    public void beginStep(Step step) {
+        OperatorState current = getState();
+        isNew = false;
+        domain.beginStep(step);
+        try {
+            operator.beginStep(step);
+            current.releaseAddresses();
+        } finally {
+            current.abandonAddresses();
+        }
+    }
+
+    @Override
+    public void acceptBatch(int rowCount) {
+        OperatorState current = getState();
+        try {
+            operator.acceptBatch(rowCount);
+            limitHeap();
+            current.releaseAddresses();
+        } finally {
+            current.abandonAddresses();
+        }
+    }
+
+    @Override
+    public boolean tryFinishStep(Step step) {
+        OperatorState current = getState();
+        try {
+            boolean finished = operator.tryFinishStep(step);
+            limitHeap();
+            current.releaseAddresses();
+            return finished;
+        } finally {
+            current.abandonAddresses();
+        }
     }
 
     /** Takes over the state of the predecessor, if there is one, once all columns are bound. */
-    void migrateState();
+    public void migrateState() {
+        OperatorState inherited = predecessor == null ? null : predecessor.takeState();
+        predecessor = null;
+        if (inherited != null) {
+            addCompleteState(inherited);
+        }
+        reserveHeap();
+    }
 
-    void discardState();
+    public void discardState() {
+        if (state != null) {
+            detachState(state).close();
+        }
+    }
+
+    /** Adds the keys of shard {@code shardIndex} of {@code shardCount} from what one earlier shard stored. */
+    public void restoreState(NodeState stored, int shardIndex, int shardCount) {
+        KeyFilter ownKeys = Router.createKeyFilter(keyedPlan.placement(), keyedPlan.keys(), shardIndex, shardCount);
+        isNew = false;
+        switch (stored) {
+            case NodeState.Paged paged
+            when paged.shardIndex() == shardIndex && paged.shardCount() == shardCount ->
+                addCompleteState(paged.openState(keyedPlan.listKeyTypes()));
+            case NodeState.Paged paged -> copyKeys(paged.openState(keyedPlan.listKeyTypes()), ownKeys);
+            case NodeState.Snapshot(SnapshotChain chain) -> {
+                chain.importKeys(ownKeys, this::importSnapshot);
+                chain.release();
+            }
+            case NodeState.Discarded(MemoryExhaustedException exhaustion) -> throw exhaustion;
+        }
+        reserveHeap();
+    }
 
     /** Returns the state of the few keys that {@code filter} selects, or null if there are none. It is called between steps. */
-    @Nullable
-    ByteSlice exportKeys(KeyFilter filter);
+    public @Nullable ByteSlice exportKeys(KeyFilter filter) {
+        OperatorState current = getState();
+        StateTransfers.flushState(operator, current);
+        KeyedOperator part = factory.get();
+        outputs.keySet().forEach(part::bindOutput);
+        try (OperatorState partState = OperatorState.create(store, keyedPlan.listKeyTypes())) {
+            StateTransfers.tryOpenState(part, partState);
+            StateTransfers.copyKeys(current, part, partState, filter);
+            return partState.getKeys().countKeys() == 0 ? null : StateTransfers.serializeState(part, partState);
+        } finally {
+            part.releaseSharedState();
+            current.abandonAddresses();
+        }
+    }
 
     /** Adds what {@link #exportKeys} returned in another shard. */
-    void importKeys(ByteSlice exported);
+    public void importKeys(ByteSlice exported) {
+        copyKeys(StateTransfers.deserializeState(exported, keyedPlan.listKeyTypes(), store), KeyFilter.ALL);
+    }
 
-    /** Adds this shard's keys from what one earlier shard stored. */
-    void restoreState(StateFileReader.NodeState state, int shardIndex, int shardCount);
+    /** Writes the directory of the spaces, and then the header. */
+    void freezeState(StateFreezer freezer, ByteWriter target) {
+        OperatorState current = getState();
+        StateTransfers.flushState(operator, current);
+        target.writeSlice(current.freezeSpaces(freezer));
+        ByteSlice header = current.getHeader();
+        target.writeBytes(header.array(), header.offset(), header.length());
+    }
+
+    /** Takes over {@code source}, all of whose keys belong to this shard. */
+    private void addCompleteState(OperatorState source) {
+        boolean worthCopying = !domain.prefersKeys(source.getStoredKeys())
+                && source.getLiveBytes() < store.getPageShareBytes() / COPIED_STATE_DIVISOR;
+        if (state == null && !worthCopying) {
+            StoredKeys keys = memory.getKeyDomains().assignKeys(source.getStoredKeys(), domain);
+            source.replaceKeys(keys);
+            if (tryAdoptState(source)) {
+                return;
+            }
+            if (domain.prefersKeys(keys)) {
+                // The operator's layout differs, but its keys need not be added to another table.
+                tryAdoptState(new OperatorState(keys.retain(), store.createSpace(), ByteSlice.EMPTY));
+            }
+        }
+        copyKeys(source, KeyFilter.ALL);
+    }
+
+    private boolean tryAdoptState(OperatorState candidate) {
+        try {
+            if (!StateTransfers.tryOpenState(operator, candidate)) {
+                return false;
+            }
+        } finally {
+            candidate.abandonAddresses();
+        }
+        state = candidate;
+        candidate.getStoredKeys().addMarker(marker);
+        domain.addUser(candidate.getStoredKeys());
+        return true;
+    }
+
+    private void copyKeys(OperatorState source, KeyFilter filter) {
+        OperatorState target = getState();
+        try (source) {
+            StateTransfers.copyKeys(source, operator, target, filter);
+        } finally {
+            target.abandonAddresses();
+        }
+    }
+
+    private void importSnapshot(List<ByteSlice> snapshotAndDeltas, KeyFilter filter) {
+        OperatorState target = getState();
+        try {
+            operator.importSnapshot(snapshotAndDeltas, filter);
+            target.releaseAddresses();
+        } finally {
+            target.abandonAddresses();
+        }
+    }
+
+    /** Returns the state for a successor, or null if there is none yet. */
+    private @Nullable OperatorState takeState() {
+        if (state == null) {
+            return null;
+        }
+        StateTransfers.flushState(operator, state);
+        return detachState(state);
+    }
+
+    private OperatorState detachState(OperatorState current) {
+        operator.releaseSharedState();
+        current.abandonAddresses();
+        current.getStoredKeys().removeMarker(marker);
+        state = null;
+        return current;
+    }
+
+    private void markLiveKeys(BitSet keyIds) {
+        OperatorState current = getState();
+        try {
+            operator.markLiveKeys(keyIds);
+        } finally {
+            current.abandonAddresses();
+        }
+    }
+
+    private void limitHeap() {
+        memory.checkLargestKey(operator);
+        reserveHeap();
+        if (memory.exceedsCacheShare(reservedBytes) && memory.exceedsCacheShare(operator.getCacheBytes())) {
+            operator.clearCaches();
+            reserveHeap();
+        }
+    }
+
+    private void reserveHeap() {
+        long byteCount = measureHeapBytes();
+        memory.addHeapBytes(byteCount - reservedBytes);
+        reservedBytes = byteCount;
+    }
+
+    private long measureHeapBytes() {
+        return state == null ? 0 : operator.getRetainedBytes() + state.getHeapBytes();
+    }
+
+    private static long getKeyShareBytes(OperatorState state) {
+        return state.getStoredKeys().getRetainedBytes() / state.getStoredKeys().countMarkers();
+    }
 }

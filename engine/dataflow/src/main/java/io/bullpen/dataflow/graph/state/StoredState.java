@@ -1,8 +1,13 @@
 package io.bullpen.dataflow.graph.state;
 
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
-import io.bullpen.dataflow.memory.Page;
+import io.bullpen.dataflow.graph.state.StateFileFormat.EntryHeader;
+import io.bullpen.dataflow.graph.state.StateFileFormat.SectionHeader;
+import io.bullpen.dataflow.graph.state.legacy.SnapshotChain;
+import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.runtime.state.StoredKeys;
 import io.bullpen.state.MemoryExhaustedException;
 import io.bullpen.state.PageFile;
@@ -10,64 +15,107 @@ import io.bullpen.state.StateRestorer;
 import io.bullpen.state.StateSpace;
 import io.bullpen.state.StateStore;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.function.Supplier;
 
-/** The state in one task's consecutive state files. It keeps only the parts that no later file has superseded. */
+/** The state that one shard has stored: in one state file, or in the consecutive ones of formats 1 to 3. */
 public final class StoredState {
-    private Map<String, StateFileReader.NodeState> states = new HashMap<>();
-    private StateFileReader reader = new StateFileReader(states);
+    private final StateRestorer restorer;
+    private final int shardIndex;
+    private final int shardCount;
+    private final Map<StateSpace, StoredKeys> keysBySpace = new HashMap<>();
+    private final Map<String, NodeState> pagedStates = new LinkedHashMap<>();
+    private Map<String, SnapshotChain> chains = Map.of();
     private int fileCount;
 
-    /** Adds the next part of the current file, takes over the caller's reference to it, and returns this state. */
-    public StoredState addPage(Page page) {
-        reader.addPage(page);
-        return this;
+    /** Opens in {@code store} the state of the shard {@code shardIndex} of {@code shardCount}. */
+    public StoredState(StateStore store, int shardIndex, int shardCount) {
+        restorer = new StateRestorer(store);
+        this.shardIndex = shardIndex;
+        this.shardCount = shardCount;
     }
 
-    /** Returns the result of {@code allocator}. While that finds no room, the largest node of {@code taskStates} is discarded. */
-    public static <T> T allocatePages(Supplier<T> allocator, List<StoredState> taskStates) {
+    /** Runs {@code loader}. While that finds no room, the largest node of {@code shardStates} is discarded, and it runs again. */
+    public static void loadPages(Runnable loader, List<StoredState> shardStates) {
         try {
-            return allocator.get();
+            loader.run();
         } catch (MemoryExhaustedException exhaustion) {
-            Map<String, Long> bytesByNodeId = new HashMap<>();
-            taskStates.forEach(state -> state.reader.countBytes(bytesByNodeId));
-            String largestId = bytesByNodeId.entrySet().stream()
+            Map<String, Long> bytesByName = new LinkedHashMap<>();
+            shardStates.forEach(stored -> stored.pagedStates.forEach((name, state) -> {
+                if (state instanceof NodeState.Paged paged) {
+                    bytesByName.merge(name, paged.getLiveBytes(), Long::sum);
+                }
+            }));
+            String largestName = bytesByName.entrySet().stream()
                     .max(Map.Entry.comparingByValue())
                     .orElseThrow(() -> exhaustion)
                     .getKey();
-            taskStates.forEach(state -> state.reader.discardNode(largestId, exhaustion));
-            return allocatePages(allocator, taskStates);
+            shardStates.forEach(stored -> stored.pagedStates.computeIfPresent(largestName, (_, state) -> {
+                state.release();
+                return new NodeState.Discarded(exhaustion);
+            }));
+            loadPages(loader, shardStates);
         }
     }
 
-    /** Ends the current file, and returns this state. */
-    public StoredState finishFile() {
-        states = reader.finishFile();
-        reader = new StateFileReader(states);
+    /** Reads and releases the next state file, and returns this state. The pages that it names are missing at first. */
+    public StoredState addFile(PageList file) {
+        Map<String, SnapshotChain> previousChains = chains;
+        chains = new LinkedHashMap<>();
+        for (long offset = 0; offset < file.getLength(); ) {
+            SectionHeader section = SectionHeader.readHeader(file, offset);
+            offset = section.entryOffset();
+            for (int count = section.entryCount(); count > 0; count--) {
+                offset = addEntry(file, EntryHeader.readHeader(file, offset), previousChains);
+            }
+        }
+        chains.values().forEach(SnapshotChain::retain);
+        previousChains.values().forEach(SnapshotChain::release);
+        file.releaseBefore(file.getLength());
         fileCount++;
         return this;
     }
 
-    /** Opens the logs of the last file, and returns the files that have their pages, by the numbers in the manifest. */
-    public SortedMap<Integer, PageFile> openLogs(StateStore store, int shardIndex, int shardCount) {
-        StateRestorer restorer = new StateRestorer(store);
-        Map<StateSpace, StoredKeys> keysBySpace = new HashMap<>();
-        states.values().forEach(state -> state.openLogs(restorer, keysBySpace, shardIndex, shardCount));
+    /** Returns the files that have the pages, by their numbers in the manifest. */
+    public SortedMap<Integer, PageFile> getPageFiles() {
         return restorer.getFiles();
     }
 
-    /** Returns the state of each node in the last file, by node ID. The caller drains or releases each. */
-    public Map<String, StateFileReader.NodeState> takeNodeStates() {
-        states.forEach((nodeId, state) -> {
-            if (!state.isComplete()) {
+    /** Returns the state of each node, by its name. */
+    public Map<String, NodeState> takeNodeStates() {
+        Map<String, NodeState> states = new LinkedHashMap<>(pagedStates);
+        pagedStates.clear();
+        chains.forEach((name, chain) -> {
+            if (!chain.isComplete()) {
                 throw new QueryException(
                         SqlState.DATA_CORRUPTED,
-                        "node %s has no snapshot in its %d state files".formatted(nodeId, fileCount));
+                        "node %s has no snapshot in its %d state files".formatted(name, fileCount));
             }
+            states.put(name, new NodeState.Snapshot(chain));
         });
         return states;
+    }
+
+    /** Returns the offset that follows the entry. */
+    private long addEntry(PageList file, EntryHeader entry, Map<String, SnapshotChain> previousChains) {
+        if (entry.kind() != StateFileFormat.PAGES) {
+            return chains.computeIfAbsent(entry.name(), _ -> new SnapshotChain())
+                    .addEntry(
+                            entry.kind(),
+                            file,
+                            entry.contentOffset(),
+                            entry.length(),
+                            previousChains.getOrDefault(entry.name(), new SnapshotChain()));
+        }
+        ByteReader content = new ByteReader(file.readBytes(entry.contentOffset(), entry.length()));
+        List<StateSpace> spaces = restorer.openSpaces(content.readSlice());
+        ByteSlice header =
+                ByteSlice.of(content.readBytes(content.getRemaining()).copyBytes());
+        pagedStates.put(
+                entry.name(),
+                new NodeState.Paged(header, spaces.getFirst(), spaces.getLast(), keysBySpace, shardIndex, shardCount));
+        return entry.contentOffset() + entry.length();
     }
 }
