@@ -43,7 +43,9 @@ public final class ChannelReader {
                 unpackedTileNumber = tileNumber;
                 SortedRows source = Objects.requireNonNull(rows);
                 tile.reset(tileRowCount);
-                source.layout().getColumn(index).unpackRows(source.words(), tileStart, tile, 0, tileRowCount);
+                source.layout()
+                        .getColumn(index)
+                        .unpackRows(source.lease().getWords(), tileStart, tile, 0, tileRowCount);
             }
             return tile;
         }
@@ -61,7 +63,9 @@ public final class ChannelReader {
 
     /** Emits the oldest step that {@link RowChannel#receiveFrames} has sorted. */
     public void emitQueuedRows() {
-        emitRows(queuedSteps.remove());
+        List<SortedRows> rowsByOrder = queuedSteps.remove();
+        emitRows(rowsByOrder);
+        rowsByOrder.forEach(ordered -> ordered.lease().release());
     }
 
     void addReceiver(ExchangeReceiver receiver) {
@@ -73,6 +77,7 @@ public final class ChannelReader {
     }
 
     void queueRows(List<SortedRows> rowsByOrder) {
+        rowsByOrder.forEach(ordered -> ordered.lease().retain());
         queuedSteps.add(rowsByOrder);
     }
 

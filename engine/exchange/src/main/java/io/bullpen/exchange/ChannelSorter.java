@@ -29,6 +29,7 @@ final class ChannelSorter {
     private final Map<List<SortKey>, TimeSorter> sortersByTieBreakers = new LinkedHashMap<>();
     private final Map<OrderKey, Integer> indexesByOrder = new HashMap<>();
     private final List<RowOrder> orders = new ArrayList<>();
+    private final WordPool pool;
     private final Set<Lane> lanes = EnumSet.of(Lane.UNSPLIT);
 
     /** Holds one word of all rows. The sequences, the times and each packed word take turns in it, so it stays in the cache. */
@@ -37,7 +38,8 @@ final class ChannelSorter {
     private record OrderKey(PhysicalOperator.@Nullable MergeOrder order, Lane splitLane) {}
 
     /** {@code columnBinder} adds a column to {@code columns}, and returns its index. */
-    ChannelSorter(ChannelColumns columns, ToIntFunction<Expression> columnBinder) {
+    ChannelSorter(ChannelColumns columns, ToIntFunction<Expression> columnBinder, WordPool pool) {
+        this.pool = pool;
         this.columns = columns;
         this.columnBinder = columnBinder;
         frameReader = new FrameReader(columns, stringReceivers);
@@ -65,26 +67,30 @@ final class ChannelSorter {
         });
     }
 
-    /** The next call overwrites the result if {@code reusesArrays} is true. {@code frames} must not be empty. */
-    List<SortedRows> sortFrames(List<StageChannel.Frame> frames, boolean reusesArrays) {
-        ReceivedRows received = new ReceivedRows(frameReader.readBlocks(frames), columns, stringReceivers);
+    /** The caller releases the lease of each result. {@code frames} must not be empty. */
+    List<SortedRows> sortFrames(List<StageChannel.Frame> frames) {
+        List<RowBlock> blocks = frameReader.readBlocks(frames);
+        ReceivedRows received = new ReceivedRows(blocks, columns, stringReceivers);
         RowLayout layout = received.uniteLayouts(tileColumns);
         sortersByTieBreakers.values().forEach(sorter -> sorter.sortRows(received, lanes, scratch));
-        orders.forEach(order -> order.orderRows(received, layout.getWordCount()));
+        List<SortedRows> rowsByOrder = orders.stream()
+                .map(order -> order.orderRows(
+                        received, layout, pool.leaseArrays(layout.getWordCount(), _ -> received.getRowCount())))
+                .toList();
         scratch.reset(received.getRowCount());
         for (int word = 0; word < layout.getWordCount(); word++) {
             received.readWord(layout, tileColumns, word, scratch.getWords());
-            for (RowOrder order : orders) {
-                order.storeWord(word, scratch.getWords());
+            for (int index = 0; index < orders.size(); index++) {
+                orders.get(index).storeWord(rowsByOrder.get(index), word, scratch.getWords());
             }
         }
-        return orders.stream()
-                .map(order -> order.finishRows(layout, received, reusesArrays))
-                .toList();
+        blocks.forEach(RowBlock::release);
+        return rowsByOrder;
     }
 
     long getRetainedBytes() {
         return scratch.getArrayBytes()
+                + pool.getFreeBytes()
                 + frameReader.getRetainedBytes()
                 + stringReceivers.values().stream()
                         .mapToLong(StringReceiver::getRetainedBytes)

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,8 @@ public final class ExchangeSender {
     private final FrameWriter frameWriter = new FrameWriter();
     private final BitSet receivingShards = new BitSet();
     private final BitSet localShards = new BitSet();
+    private final long threadShareBytes;
+    private final WordPool pool;
     private long[][] packedWords = {};
     private int bufferedRowCount;
     private boolean hasExchanges;
@@ -59,6 +62,8 @@ public final class ExchangeSender {
     public ExchangeSender(InputBinder input, int shardCount, TaskStrings strings, long threadShareBytes) {
         this.input = input;
         this.shardCount = shardCount;
+        this.threadShareBytes = threadShareBytes;
+        pool = new WordPool(threadShareBytes);
         stringsByColumn = column -> strings.shareColumn(column, threadShareBytes);
     }
 
@@ -106,8 +111,12 @@ public final class ExchangeSender {
         });
     }
 
+    WordPool createPool() {
+        return new WordPool(threadShareBytes);
+    }
+
     long getRetainedBytes() {
-        long byteCount = WordArrays.countBytes(packedWords) + frameWriter.getRetainedBytes();
+        long byteCount = WordArrays.countBytes(packedWords) + pool.getFreeBytes() + frameWriter.getRetainedBytes();
         for (Column column : columns) {
             byteCount += column.strings == null ? 0 : column.strings.getRetainedBytes();
         }
@@ -162,10 +171,11 @@ public final class ExchangeSender {
         int[] sortedRows = route.router.takeSortedRows();
         int[] starts = route.router.getLaneStarts();
         int entryCount = starts[shardCount * Lane.COUNT];
-        long[][] words = new long[layout.getWordCount()][];
+        IntUnaryOperator rowCounts = word -> layout.getByteCount(word) == 0 ? 0 : entryCount;
+        WordPool.Lease lease = pool.leaseArrays(layout.getWordCount(), rowCounts);
+        long[][] words = lease.getWords();
         for (int word = 0; word < words.length; word++) {
-            words[word] = new long[layout.getByteCount(word) == 0 ? 0 : entryCount];
-            WordArrays.gatherWords(packedWords[word], sortedRows, 0, words[word].length, words[word]);
+            WordArrays.gatherWords(packedWords[word], sortedRows, 0, rowCounts.applyAsInt(word), words[word]);
         }
         long stringByteCount = 0;
         for (int index : route.columns.getStringIndexes()) {
@@ -176,13 +186,17 @@ public final class ExchangeSender {
             if (rowCount > 0) {
                 int[] laneStarts = Arrays.copyOfRange(starts, shard * Lane.COUNT, (shard + 1) * Lane.COUNT + 1);
                 var block = new RowBlock(
-                        layout, words, laneStarts, batch.strings, stringByteCount * rowCount / batch.rowCount);
+                        layout, words, laneStarts, batch.strings, stringByteCount * rowCount / batch.rowCount, lease);
                 receivingShards.set(shard);
                 localShards.set(shard, route.outbox.tryShareRows(shard, block));
-                if (!localShards.get(shard)) {
+                if (localShards.get(shard)) {
+                    // The receiver runs only after this stage.
+                    lease.retain();
+                } else {
                     route.outbox.sendFrame(shard, frame -> frameWriter.writeFrame(block, route.columns, frame));
                 }
             }
         }
+        lease.release();
     }
 }

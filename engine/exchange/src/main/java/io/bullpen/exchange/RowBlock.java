@@ -14,13 +14,32 @@ import org.jspecify.annotations.Nullable;
  * @param laneStarts the first row in {@code words} of each lane, followed by the end of the last one
  * @param strings by column index; null unless the column has strings
  * @param stringByteCount this block's part of the strings that its batch brings to the receivers
+ * @param lease has a reference for this block if {@code words} are pooled. Its receiver releases that.
  */
 record RowBlock(
         RowLayout layout,
         long[][] words,
         int[] laneStarts,
         @Nullable BlockStrings[] strings,
-        long stringByteCount) implements StageChannel.SharedRows {
+        long stringByteCount,
+        WordPool.@Nullable Lease lease)
+        implements StageChannel.SharedRows {
+    RowBlock(
+            RowLayout layout,
+            long[][] words,
+            int[] laneStarts,
+            @Nullable BlockStrings[] strings,
+            long stringByteCount) {
+        this(layout, words, laneStarts, strings, stringByteCount, null);
+    }
+
+    /** Ends the use of {@code words}. */
+    void release() {
+        if (lease != null) {
+            lease.release();
+        }
+    }
+
     int getFirstRow() {
         return laneStarts[0];
     }

@@ -20,7 +20,7 @@ public final class RowChannel implements StageChannel {
     private final ExchangeSender sender;
     private final RowRouter router;
     private final ChannelColumns columns = new ChannelColumns();
-    private final ChannelSorter sorter = new ChannelSorter(columns, this::bindColumn);
+    private final ChannelSorter sorter;
     private final SequencedMap<Expression, Integer> indexesByColumn = new LinkedHashMap<>();
     private final List<ChannelReader> readers = new ArrayList<>();
     private final List<ChannelReader> queuedReaders = new ArrayList<>();
@@ -28,6 +28,7 @@ public final class RowChannel implements StageChannel {
     /** Creates a channel that keeps each row in its shard if {@code routing} is null. */
     public RowChannel(@Nullable Routing routing, ExchangeSender sender, int shardIndex, StageLink link) {
         this.sender = sender;
+        sorter = new ChannelSorter(columns, this::bindColumn, sender.createPool());
         int shardCount = sender.getShardCount();
         router = new RowRouter(
                 routing == null || shardCount == 1
@@ -62,9 +63,10 @@ public final class RowChannel implements StageChannel {
 
     @Override
     public void receiveFrames(List<Frame> frames) {
-        List<SortedRows> rows = sorter.sortFrames(frames, /* reusesArrays= */ queuedReaders.isEmpty());
+        List<SortedRows> rows = sorter.sortFrames(frames);
         queuedReaders.forEach(reader -> reader.queueRows(rows));
         readers.forEach(reader -> reader.emitRows(rows));
+        rows.forEach(ordered -> ordered.lease().release());
     }
 
     /** Returns the size of the sorter's buffers, which grow to hold the largest step, and of its caches. */

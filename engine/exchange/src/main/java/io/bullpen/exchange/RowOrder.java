@@ -12,9 +12,6 @@ final class RowOrder {
 
     private final Lane splitLane;
     private final @Nullable Merge merge;
-    private final List<Section> sections = new ArrayList<>();
-    private int splitSectionCount;
-    private long[][] words = {};
 
     /** Groups the rows of {@code timeSorter} by {@code keys}. */
     record Merge(TimeSorter timeSorter, List<SortColumn> keys, KeyGrouper grouper) {}
@@ -25,40 +22,32 @@ final class RowOrder {
         this.merge = merge;
     }
 
-    /** Begins a step, with room for {@code wordCount} words per row. */
-    void orderRows(ReceivedRows received, int wordCount) {
-        words = WordArrays.growArrays(words, wordCount, received.getRowCount());
+    /** Returns the order of a step's rows, whose words {@link #storeWord} must then put into {@code lease}. */
+    SortedRows orderRows(ReceivedRows received, RowLayout layout, WordPool.Lease lease) {
         if (merge != null) {
             loadKeys(merge, received);
         }
-        sections.clear();
-        orderLane(received, splitLane);
-        splitSectionCount = sections.size();
-        orderLane(received, Lane.UNSPLIT);
+        List<Section> sections = new ArrayList<>(orderLane(received, splitLane));
+        int splitSectionCount = sections.size();
+        sections.addAll(orderLane(received, Lane.UNSPLIT));
+        return new SortedRows(layout, lease, received.getStrings(), sections, splitSectionCount);
     }
 
-    /** Takes one word of all received rows. */
-    void storeWord(int wordIndex, long[] receivedWords) {
-        for (Section section : sections) {
+    /** Adds one word of all received rows to {@code rows}, which is the last result of {@link #orderRows}. */
+    void storeWord(SortedRows rows, int wordIndex, long[] receivedWords) {
+        long[] target = rows.lease().getWords()[wordIndex];
+        for (Section section : rows.sections()) {
             if (merge == null) {
                 int start = section.start();
-                System.arraycopy(receivedWords, start, words[wordIndex], start, section.end() - start);
+                System.arraycopy(receivedWords, start, target, start, section.end() - start);
             } else {
-                WordArrays.gatherWords(
-                        receivedWords, merge.grouper.getOrder(), section.start(), section.end(), words[wordIndex]);
+                WordArrays.gatherWords(receivedWords, merge.grouper.getOrder(), section.start(), section.end(), target);
             }
         }
     }
 
-    /** Ends a step. The next one overwrites the result if {@code reusesArrays} is true. */
-    SortedRows finishRows(RowLayout layout, ReceivedRows received, boolean reusesArrays) {
-        var rows = new SortedRows(layout, words, received.getStrings(), List.copyOf(sections), splitSectionCount);
-        words = reusesArrays ? words : new long[0][];
-        return rows;
-    }
-
     long getBufferBytes() {
-        return WordArrays.countBytes(words) + (merge == null ? 0 : merge.grouper.getBufferBytes());
+        return merge == null ? 0 : merge.grouper.getBufferBytes();
     }
 
     long getCacheBytes() {
@@ -83,17 +72,17 @@ final class RowOrder {
         }
     }
 
-    private void orderLane(ReceivedRows received, Lane lane) {
+    private List<Section> orderLane(ReceivedRows received, Lane lane) {
         int start = received.getStart(lane);
         int end = received.getEnd(lane);
         if (start == end) {
-            return;
+            return List.of();
         }
         if (merge == null) {
-            sections.add(new Section(start, end, 1));
-        } else {
-            sections.addAll(merge.grouper.groupRows(merge.timeSorter.getOrder(), start, end));
-            merge.timeSorter.resolveTies(merge.grouper.getOrder(), start, end, merge.grouper.getKeyIds());
+            return List.of(new Section(start, end, 1));
         }
+        List<Section> sections = merge.grouper.groupRows(merge.timeSorter.getOrder(), start, end);
+        merge.timeSorter.resolveTies(merge.grouper.getOrder(), start, end, merge.grouper.getKeyIds());
+        return sections;
     }
 }

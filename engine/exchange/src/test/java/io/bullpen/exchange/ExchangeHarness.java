@@ -48,7 +48,7 @@ final class ExchangeHarness {
                     column -> () -> input.get(columns.indexOf(column)),
                     count,
                     stringsByPair.computeIfAbsent(index / 2, _ -> new TaskStrings()),
-                    /* threadShareBytes= */ 0);
+                    /* threadShareBytes= */ 1 << 22);
             RowChannel channel = new RowChannel(plan.routing(), sender, index, link);
             KeyClusters clusters = plan.order() == null || plan.order().clusters() == null
                     ? null

@@ -1,0 +1,101 @@
+package io.bullpen.exchange;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Reuses the arrays of packed rows that pass to other threads. They live for a few steps, so the garbage collector would copy most
+ * of them while all threads are stopped. Any thread may call it.
+ */
+final class WordPool {
+    /** Shorter arrays are cheaper to allocate than to keep. */
+    private static final int MIN_POOLED_LENGTH = 256;
+
+    /** The free arrays may take this fraction of a thread's share of the memory. */
+    private static final int FREE_DIVISOR = 4;
+
+    private final Int2ObjectMap<Deque<long[]>> freeArraysByLength = new Int2ObjectOpenHashMap<>();
+    private final long maxFreeBytes;
+    private long freeBytes;
+
+    /** The references to the arrays of some rows. An array that is never released is only not reused. */
+    final class Lease {
+        private final long[][] words;
+        private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+        private Lease(long[][] words) {
+            this.words = words;
+        }
+
+        long[][] getWords() {
+            return words;
+        }
+
+        void retain() {
+            referenceCount.incrementAndGet();
+        }
+
+        void release() {
+            if (referenceCount.decrementAndGet() == 0) {
+                addArrays(words);
+            }
+        }
+    }
+
+    WordPool(long threadShareBytes) {
+        maxFreeBytes = threadShareBytes / FREE_DIVISOR;
+    }
+
+    /** Returns one reference to {@code wordCount} arrays with unspecified contents. {@code rowCounts} takes the index of a word. */
+    synchronized Lease leaseArrays(int wordCount, IntUnaryOperator rowCounts) {
+        long[][] words = new long[wordCount][];
+        Arrays.setAll(words, word -> takeArray(rowCounts.applyAsInt(word)));
+        return new Lease(words);
+    }
+
+    synchronized long getFreeBytes() {
+        return freeBytes;
+    }
+
+    private long[] takeArray(int minLength) {
+        if (minLength < MIN_POOLED_LENGTH) {
+            return new long[minLength];
+        }
+        int length = HashCommon.nextPowerOfTwo(minLength);
+        Deque<long[]> freeArrays = freeArraysByLength.get(length);
+        if (freeArrays == null || freeArrays.isEmpty()) {
+            return new long[length];
+        }
+        freeBytes -= (long) length * Long.BYTES;
+        return freeArrays.pop();
+    }
+
+    /** Arrays of other lengths give way, because the steps that needed them have passed. */
+    private boolean tryMakeRoom(int length) {
+        long byteCount = (long) length * Long.BYTES;
+        if (freeBytes + byteCount > maxFreeBytes) {
+            freeArraysByLength.keySet().removeIf((int other) -> other != length);
+            freeBytes = freeArraysByLength.isEmpty()
+                    ? 0
+                    : byteCount * freeArraysByLength.get(length).size();
+        }
+        return freeBytes + byteCount <= maxFreeBytes;
+    }
+
+    private synchronized void addArrays(long[][] arrays) {
+        for (long[] array : arrays) {
+            if (array.length >= MIN_POOLED_LENGTH && tryMakeRoom(array.length)) {
+                freeArraysByLength
+                        .computeIfAbsent(array.length, _ -> new ArrayDeque<>())
+                        .push(array);
+                freeBytes += (long) array.length * Long.BYTES;
+            }
+        }
+    }
+}
