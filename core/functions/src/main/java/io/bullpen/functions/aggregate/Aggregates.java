@@ -24,7 +24,7 @@ public final class Aggregates {
     // Functions share a state through the identity of its factory.
     private static final Function<StateContext, ExactMoments> MOMENTS = ExactMoments::new;
     private static final Function<StateContext, PairMoments> PAIR_MOMENTS = PairMoments::new;
-    private static final Function<StateContext, SortedValues> SORTED_VALUES = SortedValues::new;
+    private static final Function<StateContext, RankedValues> SORTED_VALUES = SortedValues::new;
 
     /** Counts rows if it has no argument. */
     public static final AggregateDefinition COUNT =

@@ -18,7 +18,7 @@ final class Percentile {
     }
 
     /** Stores the least value that at least the fraction of the values do not exceed. A negative fraction reverses the order. */
-    void writeDiscrete(SortedValues values, Vector target, int row) {
+    void writeDiscrete(RankedValues values, Vector target, int row) {
         if (values.size() == 0) {
             target.setMark(row, Vector.NULL);
             return;
@@ -29,7 +29,7 @@ final class Percentile {
     }
 
     /** Stores the linear interpolation between the values around the rank {@code fraction * (n - 1)}. */
-    void writeContinuous(SortedValues values, Vector target, int row) {
+    void writeContinuous(RankedValues values, Vector target, int row) {
         if (values.size() == 0) {
             target.setMark(row, Vector.NULL);
             return;
@@ -48,7 +48,7 @@ final class Percentile {
     }
 
     private static void interpolateExactly(
-            SortedValues values, int lower, int upper, long weight, Vector target, int row) {
+            RankedValues values, int lower, int upper, long weight, Vector target, int row) {
         int scale = values.getType().scale();
         long start = values.getLowWord(lower);
         long end = values.getLowWord(upper);

@@ -23,7 +23,7 @@ import java.util.Arrays;
  * stored: | for each distinct value: occurrence count: varint | value | 0: varint |
  * </pre>
  */
-final class SortedValues extends AggregateState {
+final class SortedValues extends RankedValues {
     // A node is the index of its first word, and these are the offsets of its fields.
     private static final int HIGH = 0;
     private static final int LOW = 1;
@@ -123,16 +123,18 @@ final class SortedValues extends AggregateState {
         return OBJECT_BYTES + ((long) words.length + buffer.length) * Long.BYTES;
     }
 
-    SqlType getType() {
+    @Override
+    protected SqlType getType() {
         return domain.getType();
     }
 
-    long size() {
+    @Override
+    protected long size() {
         return treeValueCount + bufferedCount;
     }
 
-    /** Returns the node of the value that has {@code rank} values before it. */
-    int findNode(long rank) {
+    @Override
+    protected int findNode(long rank) {
         endBuffering();
         int node = root;
         long remaining = rank;
@@ -149,11 +151,13 @@ final class SortedValues extends AggregateState {
         }
     }
 
-    long getHighWord(int node) {
+    @Override
+    protected long getHighWord(int node) {
         return words[node + HIGH];
     }
 
-    long getLowWord(int node) {
+    @Override
+    protected long getLowWord(int node) {
         return words[node + LOW];
     }
 

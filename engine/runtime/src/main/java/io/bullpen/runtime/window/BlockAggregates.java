@@ -28,13 +28,17 @@ final class BlockAggregates {
         slidesPerBlock = (long) Math.sqrt((double) panesPerWindow / panesPerSlide);
     }
 
-    /** Returns segments with the scalars of the panes in [startIndex, endIndex), oldest first. Neither bound ever decreases. */
-    List<Segment> coverWindow(KeyRange range, long startIndex, long endIndex) {
+    /** Returns segments with at least {@code scope} of the panes in [startIndex, endIndex), oldest first. Neither bound ever decreases. */
+    List<Segment> coverWindow(KeyRange range, Scope scope, long startIndex, long endIndex) {
+        if (scope == Scope.ALL && range.derivedLacksSets) {
+            range.listDerivedSegments().forEach(logs::discardSegments);
+        }
+        range.derivedLacksSets = scope != Scope.ALL;
         long middleStart = findBlockStart(range, startIndex - 1) + slidesPerBlock * panesPerSlide;
         long middleEnd = findBlockStart(range, endIndex);
-        updateSuffixes(range, startIndex, middleStart);
-        updateTotals(range, middleStart, endIndex);
-        updateMiddle(range, middleStart, middleEnd);
+        updateSuffixes(range, scope, startIndex, middleStart);
+        updateTotals(range, scope, middleStart, endIndex);
+        updateMiddle(range, scope, middleStart, middleEnd);
         List<Segment> parts = new ArrayList<>(range.suffixes.subList(0, Math.min(1, range.suffixes.size())));
         parts.addAll(range.middle);
         parts.addAll(KeyRange.selectSegments(range.totals, middleEnd, endIndex));
@@ -52,7 +56,7 @@ final class BlockAggregates {
         return paneIndex - Math.floorMod(paneIndex - phase, slidesPerBlock * panesPerSlide);
     }
 
-    private void updateSuffixes(KeyRange range, long startIndex, long endIndex) {
+    private void updateSuffixes(KeyRange range, Scope scope, long startIndex, long endIndex) {
         logs.discardSegments(KeyRange.selectSegments(range.suffixes, Long.MIN_VALUE, startIndex));
         if (!range.suffixes.isEmpty()) {
             return;
@@ -61,17 +65,12 @@ final class BlockAggregates {
             List<Segment> sources = new ArrayList<>(pane);
             sources.addAll(range.suffixes.subList(0, Math.min(1, range.suffixes.size())));
             range.suffixes.addFirst(logs.mergeSegments(
-                    range,
-                    sources,
-                    Scope.SCALARS,
-                    Segment.Kind.DERIVED,
-                    pane.getFirst().startIndex(),
-                    endIndex));
+                    range, sources, scope, Segment.Kind.DERIVED, pane.getFirst().startIndex(), endIndex));
         }
     }
 
     /** The total of a block starts with the block, and ends after its last pane so far. */
-    private void updateTotals(KeyRange range, long startIndex, long endIndex) {
+    private void updateTotals(KeyRange range, Scope scope, long startIndex, long endIndex) {
         logs.discardSegments(KeyRange.selectSegments(range.totals, Long.MIN_VALUE, startIndex));
         while (true) {
             List<Segment> added = range.selectPanes(
@@ -86,19 +85,14 @@ final class BlockAggregates {
             sources.addAll(KeyRange.selectSegments(added, blockStart, blockEnd));
             Segment.Kind kind = blockEnd <= endIndex ? Segment.Kind.MERGED : Segment.Kind.DERIVED;
             Segment total = logs.mergeSegments(
-                    range,
-                    sources,
-                    Scope.SCALARS,
-                    kind,
-                    blockStart,
-                    sources.getLast().endIndex());
+                    range, sources, scope, kind, blockStart, sources.getLast().endIndex());
             logs.discardSegments(previous);
             range.totals.add(total);
         }
     }
 
     /** The middle changes only when it loses or gains a total. */
-    private void updateMiddle(KeyRange range, long startIndex, long endIndex) {
+    private void updateMiddle(KeyRange range, Scope scope, long startIndex, long endIndex) {
         List<Segment> totals = KeyRange.selectSegments(range.totals, startIndex, endIndex);
         if (totals.isEmpty()) {
             logs.discardSegments(range.middle);
@@ -115,8 +109,7 @@ final class BlockAggregates {
             sources.addAll(
                     KeyRange.selectSegments(totals, range.middle.getFirst().endIndex(), endIndex));
         }
-        Segment middle =
-                logs.mergeSegments(range, sources, Scope.SCALARS, Segment.Kind.DERIVED, firstIndex, lastEndIndex);
+        Segment middle = logs.mergeSegments(range, sources, scope, Segment.Kind.DERIVED, firstIndex, lastEndIndex);
         logs.discardSegments(range.middle);
         range.middle.add(middle);
     }

@@ -21,6 +21,12 @@ final class GroupIndex {
     /** An emptied index frees its arrays if they are this many times larger than its last contents needed. */
     private static final long MAX_EXCESS_FACTOR = 4;
 
+    /** Shorter arrays stay, because the panes of different key ranges take turns in them. */
+    private static final int MAX_KEPT_LENGTH = 1 << 14;
+
+    /** A sparser array is cleared by its keys. */
+    private static final long MAX_FILLED_SLOTS_PER_GROUP = 16;
+
     private int[] denseGroups = {};
     private @Nullable Int2IntOpenHashMap sparseGroups;
     private int[] keyIds = {};
@@ -139,14 +145,19 @@ final class GroupIndex {
     }
 
     void clear() {
-        if (denseGroups.length > MAX_EXCESS_FACTOR * MAX_SLOTS_PER_GROUP * size) {
+        if (denseGroups.length > MAX_KEPT_LENGTH + MAX_EXCESS_FACTOR * MAX_SLOTS_PER_GROUP * size) {
             denseGroups = IntArrays.EMPTY_ARRAY;
+        } else if (denseGroups.length > MAX_FILLED_SLOTS_PER_GROUP * size) {
+            for (int i = 0; i < size; i++) {
+                denseGroups[Math.min(keyIds[i] - firstKeyId, denseGroups.length - 1)] = AggregateTable.EMPTY_GROUP;
+            }
+        } else {
+            Arrays.fill(denseGroups, AggregateTable.EMPTY_GROUP);
         }
-        if (keyIds.length > MAX_EXCESS_FACTOR * size) {
+        if (keyIds.length > MAX_KEPT_LENGTH + MAX_EXCESS_FACTOR * size) {
             keyIds = IntArrays.EMPTY_ARRAY;
             groups = IntArrays.EMPTY_ARRAY;
         }
-        Arrays.fill(denseGroups, AggregateTable.EMPTY_GROUP);
         sparseGroups = null;
         size = 0;
     }

@@ -20,11 +20,14 @@ final class KeyRange {
     final List<Segment> suffixes = new ArrayList<>();
     final List<Segment> middle = new ArrayList<>();
 
-    /** What {@link WindowSets} derives from the panes before {@code valueSetEndIndex}. It is not stored. */
+    /** What {@link WindowCache} derives from the panes before {@code cachedEndIndex}. It is not stored. */
     @Nullable
-    Pane valueSets;
+    Pane cachedGroups;
 
-    long valueSetEndIndex = Long.MIN_VALUE;
+    long cachedEndIndex = Long.MIN_VALUE;
+
+    /** True if a derived segment may lack the value sets. */
+    boolean derivedLacksSets;
 
     KeyRange(int firstKeyId) {
         this.firstKeyId = firstKeyId;

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
 /**
@@ -31,6 +32,10 @@ final class Pane {
         this.aggregates = aggregates;
         this.groups = groups;
         this.sizeListener = sizeListener;
+    }
+
+    AggregateTable getAggregates() {
+        return aggregates;
     }
 
     long getIndex() {
@@ -62,13 +67,13 @@ final class Pane {
         return keyGroups;
     }
 
-    /** Releases the groups of the keys that {@code other} lacks. */
-    void retainKeysOf(Pane other) {
-        GroupBatch all = listSortedGroups();
+    /** Releases the groups of the keys that fail {@code keyFilter}. */
+    void retainKeys(IntPredicate keyFilter) {
+        GroupBatch all = groups.listSortedGroups();
         var released = new IntArrayList();
         groups.clear();
         for (int i = 0; i < all.size(); i++) {
-            if (other.containsKey(all.getKeyIds()[i])) {
+            if (keyFilter.test(all.getKeyIds()[i])) {
                 groups.addGroup(all.getKeyIds()[i], all.getGroups()[i]);
             } else {
                 released.add(all.getGroups()[i]);

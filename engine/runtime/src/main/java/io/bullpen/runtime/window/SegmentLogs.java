@@ -13,6 +13,7 @@ import io.bullpen.runtime.window.aggregate.GroupedRows;
 import io.bullpen.state.EntryLog;
 import io.bullpen.state.Memory;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Writes groups to {@link Segment}s, and merges segments into temporary panes.
@@ -30,16 +32,17 @@ import java.util.Objects;
  */
 final class SegmentLogs {
     private static final int MAX_KEPT_BUFFER_BYTES = 1 << 18;
+    private static final int MAX_SPARE_INDEX_COUNT = 2;
 
     /** The cost of a segment beyond its bytes, in the unit of {@link #getProcessedBytes}. */
     private static final int SEGMENT_OVERHEAD_BYTES = 256;
 
     private final OperatorState state;
     private final AggregateTable aggregates;
-    private final Map<Segment.Kind, EntryLog> logs = new EnumMap<>(Segment.Kind.class);
+    private final Map<Segment.Kind, EntryLog> logs;
     private long[] words = {};
     private ByteWriter buffer = new ByteWriter();
-    private GroupIndex spareIndex = new GroupIndex();
+    private final List<GroupIndex> spareIndexes = new ArrayList<>();
     private long paneBytes;
     private int paneCount;
     private long processedBytes;
@@ -54,17 +57,19 @@ final class SegmentLogs {
     SegmentLogs(OperatorState state, AggregateTable aggregates) {
         this.state = state;
         this.aggregates = aggregates;
+        logs = openLogs(state);
+    }
+
+    static Map<Segment.Kind, EntryLog> openLogs(OperatorState state) {
+        Map<Segment.Kind, EntryLog> opened = new EnumMap<>(Segment.Kind.class);
         for (Segment.Kind kind : Segment.Kind.values()) {
-            logs.put(kind, state.openLog(kind.name().toLowerCase(Locale.ROOT)));
+            opened.put(kind, state.openLog(kind.name().toLowerCase(Locale.ROOT)));
         }
+        return opened;
     }
 
     AggregateTable getAggregates() {
         return aggregates;
-    }
-
-    int getKeyCount() {
-        return state.getKeys().size();
     }
 
     /** Returns a measure of the work so far. */
@@ -105,27 +110,46 @@ final class SegmentLogs {
 
     /** Returns a temporary pane with one {@code scope} of {@code segments}, which are in the order of time. */
     Pane loadPane(KeyRange range, List<Segment> segments, Scope scope) {
-        spareIndex.setFirstKeyId(range.firstKeyId);
-        var pane = new Pane(0, aggregates, spareIndex, change -> paneBytes += change);
-        spareIndex = new GroupIndex();
+        GroupIndex index = spareIndexes.isEmpty() ? new GroupIndex() : spareIndexes.removeLast();
+        index.setFirstKeyId(range.firstKeyId);
+        var pane = new Pane(0, aggregates, index, change -> paneBytes += change);
+        pane.reserveKeys(
+                range.keyIdLimit,
+                segments.stream().mapToInt(Segment::groupCount).max().orElse(0));
         paneCount++;
-        addSegments(segments, scope, pane);
+        addSegments(range, segments, scope, pane, _ -> {});
         return pane;
     }
 
-    void addSegments(List<Segment> segments, Scope scope, Pane target) {
+    /** Adds one {@code scope} of {@code segments} to {@code target}, and passes the key IDs of each batch to {@code keyListener}. */
+    void addSegments(KeyRange range, List<Segment> segments, Scope scope, Pane target, Consumer<int[]> keyListener) {
         for (Segment segment : segments) {
             GroupCodec.Decoder decoder = aggregates.getCodec(scope).getDecoder(segment.layout());
             readSegment(segment, (keyIds, source) -> {
-                int[] groups = target.getOrCreateGroups(keyIds, getKeyCount());
+                int[] groups = target.getOrCreateGroups(keyIds, range.keyIdLimit);
+                keyListener.accept(keyIds);
                 decoder.readGroups(
                         source, groups.length, GroupedRows.ofAllRows(groups, groups.length), Position.BEGINNING);
             });
         }
     }
 
+    /** Adds the value sets of {@code segments} to {@code target} if {@code change} is 1, and removes them if it is -1. */
+    void addMultiplicities(KeyRange range, List<Segment> segments, Pane target, int change) {
+        for (Segment segment : segments) {
+            GroupCodec.Decoder decoder = aggregates.getCodec(Scope.VALUE_SETS).getDecoder(segment.layout());
+            readSegment(segment, (keyIds, source) -> {
+                int[] groups = target.getOrCreateGroups(keyIds, range.keyIdLimit);
+                decoder.readMultiplicities(source, GroupedRows.ofAllRows(groups, groups.length), change);
+            });
+        }
+    }
+
     void releasePane(Pane pane) {
-        spareIndex = pane.releaseGroups();
+        GroupIndex index = pane.releaseGroups();
+        if (spareIndexes.size() < MAX_SPARE_INDEX_COUNT) {
+            spareIndexes.add(index);
+        }
         paneCount--;
     }
 
@@ -133,7 +157,7 @@ final class SegmentLogs {
     void releaseMemory() {
         if (paneCount == 0) {
             aggregates.releaseMemory();
-            spareIndex = new GroupIndex();
+            spareIndexes.clear();
         }
     }
 
@@ -161,7 +185,11 @@ final class SegmentLogs {
 
     /** Returns the memory on the heap. */
     long getRetainedBytes() {
-        return aggregates.getRetainedBytes() + paneBytes + spareIndex.getRetainedBytes() + buffer.getArray().length;
+        long byteCount = aggregates.getRetainedBytes() + paneBytes + buffer.getArray().length;
+        for (int i = 0; i < spareIndexes.size(); i++) {
+            byteCount += spareIndexes.get(i).getRetainedBytes();
+        }
+        return byteCount;
     }
 
     private void readSegment(Segment segment, BatchReader reader) {

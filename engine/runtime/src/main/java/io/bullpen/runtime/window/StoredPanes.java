@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The stored groups of a window merge, as a log-structured merge tree per {@link KeyRange}. No group is ever looked up or changed.
  *
  * <pre>
- * directory: | layout count: varint | layouts | for each range: first key ID: varint | key ID limit: varint |
+ * directory: | layout count: varint | layouts | for each range: first key ID: varint | key ID limit: varint | lacks sets: byte |
  *            | for each of its lists: count: varint | segments |
  * </pre>
  */
@@ -28,7 +28,7 @@ final class StoredPanes {
     /** The groups of one range then stay in the L2 cache while they are merged. */
     private static final int MAX_RANGE_GROUP_COUNT = 1 << 13;
 
-    /** A range with value sets is also split at this size, unless its segments would become small. */
+    /** A range whose groups have objects is also split at this size, unless its segments would become small. */
     private static final long MAX_RANGE_BYTES = 1 << 20;
 
     private static final long MIN_SPLIT_SEGMENT_BYTES = 1 << 13;
@@ -39,14 +39,32 @@ final class StoredPanes {
     private static final long SEGMENT_HEAP_BYTES = 56;
 
     private final SegmentLogs logs;
+    private final SegmentLogs cacheLogs;
 
     /** By first key ID. The range of ID 0 always exists. */
     private final NavigableMap<Integer, KeyRange> ranges = new TreeMap<>(Map.of(0, new KeyRange(0)));
 
     private long directoryBytes;
 
-    StoredPanes(SegmentLogs logs) {
+    /** Both read the same logs. The temporary panes of {@code cacheLogs} are those of the {@link WindowCache}. */
+    StoredPanes(SegmentLogs logs, SegmentLogs cacheLogs) {
         this.logs = logs;
+        this.cacheLogs = cacheLogs;
+    }
+
+    SegmentLogs getCacheLogs() {
+        return cacheLogs;
+    }
+
+    long estimateLargestSetBytes() {
+        return Math.max(
+                logs.getAggregates().estimateLargestSetBytes(),
+                cacheLogs.getAggregates().estimateLargestSetBytes());
+    }
+
+    /** Returns a measure of the work so far. */
+    long getProcessedBytes() {
+        return logs.getProcessedBytes() + cacheLogs.getProcessedBytes();
     }
 
     SegmentLogs getLogs() {
@@ -81,13 +99,13 @@ final class StoredPanes {
         forEachRange(sorted, (range, start, end) -> {
             int firstKeyId = sorted.getKeyIds()[start];
             if (end - start > MAX_RANGE_GROUP_COUNT) {
-                splitRange(range, sorted, start, end);
+                splitRange(range, chooseSplitKeys(sorted, start, end));
             } else if (firstKeyId >= range.keyIdLimit
                     && firstKeyId - range.firstKeyId >= MAX_RANGE_GROUP_COUNT / 2
                     && countGroups(range.panes) >= MAX_RANGE_GROUP_COUNT / 2) {
                 // New keys get a new range, which needs no copy.
                 ranges.put(firstKeyId, new KeyRange(firstKeyId));
-            } else if (end - start > 1 && hasLargeValueSets(range)) {
+            } else if (end - start > 1 && hasLargeObjects(range)) {
                 splitRange(range, List.of(sorted.getKeyIds()[(start + end) / 2]));
             }
         });
@@ -100,8 +118,9 @@ final class StoredPanes {
             compactSegments(range, segments, MIN_FLUSH_RATIO + range.choosePhase(MIN_FLUSH_RATIO + 1));
             if (segments.getLast().groupCount() > 2 * MAX_RANGE_GROUP_COUNT) {
                 Pane merged = logs.loadPane(range, List.of(segments.getLast()), Scope.SCALARS);
-                resizeRange(range, merged);
+                List<Integer> splitKeyIds = chooseSplitKeys(merged);
                 logs.releasePane(merged);
+                splitRange(range, splitKeyIds);
             }
         });
     }
@@ -133,35 +152,51 @@ final class StoredPanes {
         }
     }
 
-    /** Removes {@code range} if it has no pane, and splits it if the groups of its latest window are too many. */
-    void resizeRange(KeyRange range, Pane window) {
+    /** Returns the key IDs at which the range of {@code pane} should be split, if that has too many groups. */
+    static List<Integer> chooseSplitKeys(Pane pane) {
+        return pane.size() > 2 * MAX_RANGE_GROUP_COUNT
+                ? chooseSplitKeys(pane.listSortedGroups(), 0, pane.size())
+                : List.of();
+    }
+
+    /** Returns key IDs that divide those at [start, end) of {@code sorted} into parts of half the maximum size. */
+    private static List<Integer> chooseSplitKeys(GroupBatch sorted, int start, int end) {
+        long partCount = Math.ceilDiv(2 * (end - start), MAX_RANGE_GROUP_COUNT);
+        return LongStream.range(1, partCount)
+                .mapToObj(part -> sorted.getKeyIds()[start + (int) (part * (end - start) / partCount)])
+                .toList();
+    }
+
+    /** Removes {@code range} if it has no pane, and otherwise splits it at {@code splitKeyIds}. */
+    void resizeRange(KeyRange range, List<Integer> splitKeyIds) {
         if (range.panes.isEmpty()) {
             discardDerivedState(range);
             range.keyIdLimit = 0;
             if (range.firstKeyId > 0) {
                 ranges.remove(range.firstKeyId);
             }
-        } else if (window.size() > 2 * MAX_RANGE_GROUP_COUNT) {
-            splitRange(range, window.listSortedGroups(), 0, window.size());
+        } else if (!splitKeyIds.isEmpty()) {
+            splitRange(range, splitKeyIds);
         }
     }
 
     void discardDerivedState(KeyRange range) {
         range.listDerivedSegments().forEach(logs::discardSegments);
-        discardValueSets(range);
+        range.derivedLacksSets = false;
+        discardCachedGroups(range);
     }
 
-    void discardValueSets(KeyRange range) {
-        if (range.valueSets != null) {
-            logs.releasePane(range.valueSets);
+    void discardCachedGroups(KeyRange range) {
+        if (range.cachedGroups != null) {
+            cacheLogs.releasePane(range.cachedGroups);
         }
-        range.valueSets = null;
-        range.valueSetEndIndex = Long.MIN_VALUE;
+        range.cachedGroups = null;
+        range.cachedEndIndex = Long.MIN_VALUE;
     }
 
     /** Returns the memory on the heap, with that of the directory at the last {@link #writeDirectory}. */
     long getRetainedBytes() {
-        return logs.getRetainedBytes() + directoryBytes;
+        return logs.getRetainedBytes() + cacheLogs.getRetainedBytes() + directoryBytes;
     }
 
     void writeDirectory(ByteWriter target) {
@@ -171,6 +206,7 @@ final class StoredPanes {
         for (KeyRange range : ranges.values()) {
             entries.writeVarint(range.firstKeyId);
             entries.writeVarint(range.keyIdLimit);
+            entries.writeByte(range.derivedLacksSets ? 1 : 0);
             for (List<Segment> segments : range.listAllSegments()) {
                 entries.writeVarint(segments.size());
                 segments.forEach(segment -> segment.writeTo(entries, layouts));
@@ -190,6 +226,7 @@ final class StoredPanes {
         while (source.getRemaining() > 0) {
             var range = new KeyRange(source.readVarintAsInt());
             range.keyIdLimit = source.readVarintAsInt();
+            range.derivedLacksSets = source.readByte() != 0;
             ranges.put(range.firstKeyId, range);
             for (List<Segment> segments : range.listAllSegments()) {
                 for (int remaining = source.readVarintAsInt(); remaining > 0; remaining--) {
@@ -203,20 +240,10 @@ final class StoredPanes {
         return segments.stream().mapToLong(Segment::groupCount).sum();
     }
 
-    private boolean hasLargeValueSets(KeyRange range) {
-        return logs.getAggregates().hasValueSets()
+    private boolean hasLargeObjects(KeyRange range) {
+        return logs.getAggregates().hasObjects()
                 && range.panes.stream().mapToLong(Segment::byteCount).sum()
                         > Math.max(MAX_RANGE_BYTES, range.panes.size() * MIN_SPLIT_SEGMENT_BYTES);
-    }
-
-    /** Splits {@code range} so that each part has a similar number of the keys at [start, end) of {@code sorted}. */
-    private void splitRange(KeyRange range, GroupBatch sorted, int start, int end) {
-        long partCount = Math.ceilDiv(2 * (end - start), MAX_RANGE_GROUP_COUNT);
-        splitRange(
-                range,
-                LongStream.range(1, partCount)
-                        .mapToObj(part -> sorted.getKeyIds()[start + (int) (part * (end - start) / partCount)])
-                        .toList());
     }
 
     private void splitRange(KeyRange range, List<Integer> firstKeyIds) {

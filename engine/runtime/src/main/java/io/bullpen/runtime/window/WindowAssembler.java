@@ -1,8 +1,12 @@
 package io.bullpen.runtime.window;
 
+import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.expression.WindowGrid;
+import io.bullpen.runtime.state.OperatorState;
+import io.bullpen.runtime.window.aggregate.AggregateTable;
 import io.bullpen.runtime.window.aggregate.AggregateTable.Scope;
+import io.bullpen.runtime.window.aggregate.AggregateTable.SetUse;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +22,17 @@ final class WindowAssembler {
     /** Every window of a CUMULATE period reads all of its segments, so they are merged sooner than those of an open pane. */
     private static final int CUMULATE_RATIO = 2;
 
+    private static final int CACHED_CUMULATE_RATIO = 4;
+
+    /** Sorted arrays cost about 20 ns per value and HOP window, and a tree 1,300 ns per value. See journal/window-segments.md. */
+    private static final int MAX_MERGED_SET_OVERLAP = 24;
+
+    /** A CUMULATE window merges only one pane into its arrays. */
+    private static final int MAX_MERGED_CUMULATE_OVERLAP = 512;
+
+    /** CUMULATE windows that are further apart than this cost little to read, so fixed-size groups stay out of the heap. */
+    private static final long MAX_CACHED_SLIDE_NANOS = 10_000_000_000L;
+
     private final StoredPanes stored;
     private final SegmentLogs logs;
     private final WindowGrid windows;
@@ -26,7 +41,7 @@ final class WindowAssembler {
     private final long panesPerSlide;
     private final long originIndex;
     private final @Nullable BlockAggregates blocks;
-    private final @Nullable WindowSets sets;
+    private final @Nullable WindowCache cache;
 
     WindowAssembler(Window window, StoredPanes stored) {
         this.stored = stored;
@@ -39,9 +54,34 @@ final class WindowAssembler {
         blocks = sliding && panesPerWindow / panesPerSlide > MAX_MERGED_OVERLAP
                 ? new BlockAggregates(logs, panesPerWindow, panesPerSlide)
                 : null;
-        sets = logs.getAggregates().hasValueSets() && panesPerWindow > panesPerSlide
-                ? new WindowSets(stored, sliding)
-                : null;
+        cache = benefitsFromCache(window, logs.getAggregates()) ? new WindowCache(stored, sliding) : null;
+    }
+
+    /** Returns stored panes in {@code state}, with the tables in which windows of this kind are assembled best. */
+    static StoredPanes createStoredPanes(
+            OperatorState state, Window window, List<AggregateCall> calls, boolean ordered) {
+        boolean hop = window.kind() == Window.Kind.HOP && window.sizeNanos() > window.slideNanos();
+        SetUse cacheUse = hop || window.sizeNanos() / window.slideNanos() > MAX_MERGED_CUMULATE_OVERLAP
+                ? SetUse.INCREMENTAL
+                : SetUse.ROWS;
+        return new StoredPanes(
+                new SegmentLogs(state, new AggregateTable(calls, ordered, hop ? SetUse.MERGED : SetUse.ROWS)),
+                new SegmentLogs(state, new AggregateTable(calls, ordered, cacheUse)));
+    }
+
+    private static boolean benefitsFromCache(Window window, AggregateTable aggregates) {
+        if (window.sizeNanos() <= window.slideNanos()) {
+            return false;
+        }
+        return window.kind() == Window.Kind.HOP
+                ? aggregates.hasIncrementalSets()
+                        || (aggregates.hasValueSets()
+                                && window.sizeNanos() / window.slideNanos() > MAX_MERGED_SET_OVERLAP)
+                : aggregates.hasObjects() || window.slideNanos() <= MAX_CACHED_SLIDE_NANOS;
+    }
+
+    StoredPanes getStored() {
+        return stored;
     }
 
     /** Returns the first end of a window after {@code paneIndex}. */
@@ -61,56 +101,63 @@ final class WindowAssembler {
     /** Starts to load the pages that {@link #emitRange} needs. */
     void prefetchRange(KeyRange range, long endIndex) {
         if (blocks == null) {
-            logs.prefetchSegments(range.selectPanes(Long.MIN_VALUE, endIndex));
+            logs.prefetchSegments(range.selectPanes(sliding ? Long.MIN_VALUE : range.cachedEndIndex, endIndex));
         } else {
             blocks.prefetchWindow(range, findStartIndex(endIndex));
         }
     }
 
     /** Emits the groups of {@code range} in the window that ends at {@code endIndex}. The range may then be split or removed. */
-    void emitRange(KeyRange range, long endIndex, Consumer<GroupBatch> consumer) {
+    void emitRange(KeyRange range, long endIndex, Consumer<Pane> consumer) {
         long startIndex = findStartIndex(endIndex);
         // A slide larger than the size leaves panes between the windows.
         discardPanesBefore(range, startIndex);
         List<Segment> panes = range.selectPanes(startIndex, endIndex);
-        WindowSets cachedSets = sets != null && sets.canHoldRange(range) ? sets : null;
-        Scope scope = cachedSets == null && logs.getAggregates().hasValueSets() ? Scope.ALL : Scope.SCALARS;
-        Pane window = logs.loadPane(
-                range,
-                blocks != null && scope == Scope.SCALARS ? blocks.coverWindow(range, startIndex, endIndex) : panes,
-                scope);
-        (cachedSets == null ? window.listBatches() : cachedSets.combineWithScalars(range, endIndex, window))
-                .forEach(consumer);
+        WindowCache usedCache = cache != null && cache.canHoldRange(range) ? cache : null;
+        Scope scope = usedCache == null ? Scope.ALL : Scope.SCALARS;
+        List<Segment> parts = blocks == null ? panes : blocks.coverWindow(range, scope, startIndex, endIndex);
+        Pane window;
+        if (usedCache == null) {
+            window = logs.loadPane(range, parts, Scope.ALL);
+        } else {
+            window = sliding
+                    ? usedCache.combineWithSets(range, endIndex, parts)
+                    : usedCache.addPanesBefore(range, endIndex);
+        }
+        consumer.accept(window);
+        List<Integer> splitKeyIds = StoredPanes.chooseSplitKeys(window);
+        if (usedCache == null) {
+            logs.releasePane(window);
+        }
         if (sliding) {
             discardPanesBefore(range, Math.min(startIndex + panesPerSlide, endIndex));
         } else if (endIndex == windows.findLastEndIndex(startIndex)) {
             discardPanesBefore(range, endIndex);
         } else {
-            stored.compactSegments(range, panes, CUMULATE_RATIO);
+            stored.compactSegments(range, panes, usedCache == null ? CUMULATE_RATIO : CACHED_CUMULATE_RATIO);
         }
-        stored.resizeRange(range, window);
-        logs.releasePane(window);
+        stored.resizeRange(range, splitKeyIds);
     }
 
     /** Follows the last range of a window. */
     void finishWindow() {
-        if (sets != null) {
-            sets.raiseLimit();
+        if (cache != null) {
+            cache.raiseLimit();
         }
     }
 
     /** Frees the memory on the heap. */
     void clearCaches() {
-        if (sets != null) {
-            sets.reduceLimit();
+        if (cache != null) {
+            cache.reduceLimit();
         }
         logs.releaseMemory();
     }
 
     private void discardPanesBefore(KeyRange range, long paneIndex) {
         if (!range.panes.isEmpty() && range.panes.getFirst().startIndex() < paneIndex) {
-            if (sets != null) {
-                sets.removePanesBefore(range, paneIndex);
+            if (cache != null) {
+                cache.removePanesBefore(range, paneIndex);
             }
             logs.discardSegments(range.selectPanes(Long.MIN_VALUE, paneIndex));
         }

@@ -57,7 +57,6 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
     private final PaneInput input;
     private final int maxBufferedGroupCount;
     private @Nullable WindowAssembler assembler;
-    private @Nullable StoredPanes stored;
 
     /** Every window that ends at or before the start of this pane has been emitted. */
     private long emittedIndex = Long.MIN_VALUE;
@@ -111,12 +110,16 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
             return false;
         }
         table.setKeys(state.getKeys());
-        stored = createStoredPanes(state, plan.ordered());
-        assembler = new WindowAssembler(plan.window(), stored);
-        if (!isNew) {
-            emittedIndex = header.readVarint();
-            stored.readDirectory(header);
-        }
+        emittedIndex = isNew ? emittedIndex : header.readVarint();
+        SegmentLogs.openLogs(state);
+        // The cached windows outlast a graph, because building them again reads all of their panes.
+        assembler = state.openCache("windows " + plan.calls(), () -> {
+            StoredPanes panes = createStoredPanes(state, plan.ordered());
+            if (!isNew) {
+                panes.readDirectory(header);
+            }
+            return new WindowAssembler(plan.window(), panes);
+        });
         return true;
     }
 
@@ -207,19 +210,18 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
 
     @Override
     public long getRetainedBytes() {
-        return table.getRetainedBytes() + (stored == null ? 0 : stored.getRetainedBytes());
+        return table.getRetainedBytes() + (assembler == null ? 0 : getStored().getRetainedBytes());
     }
 
     @Override
     public long getLargestKeyBytes() {
         return Math.max(
-                table.getAggregates().estimateLargestSetBytes(),
-                getStored().getLogs().getAggregates().estimateLargestSetBytes());
+                table.getAggregates().estimateLargestSetBytes(), getStored().estimateLargestSetBytes());
     }
 
     @Override
     public long getCacheBytes() {
-        return table.getRetainedBytes() + getStored().getLogs().getRetainedBytes();
+        return table.getRetainedBytes() + getStored().getRetainedBytes();
     }
 
     @Override
@@ -231,11 +233,11 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
     }
 
     private StoredPanes createStoredPanes(OperatorState state, boolean ordered) {
-        return new StoredPanes(new SegmentLogs(state, new AggregateTable(plan.calls(), ordered)));
+        return WindowAssembler.createStoredPanes(state, plan.window(), plan.calls(), ordered);
     }
 
     private long measureWork() {
-        return getStored().getLogs().getProcessedBytes() + resultCount * BYTES_PER_RESULT;
+        return getStored().getProcessedBytes() + resultCount * BYTES_PER_RESULT;
     }
 
     /** Returns false if no further window with a row ends by {@code limitIndex}. One that is whole in the buffer is never stored. */
@@ -282,8 +284,10 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
         } else {
             getAssembler().prefetchRange(nextRange, windowEndIndex);
         }
-        emittedAggregates = getStored().getLogs().getAggregates();
-        getAssembler().emitRange(range, windowEndIndex, this::emitGroups);
+        getAssembler().emitRange(range, windowEndIndex, window -> {
+            emittedAggregates = window.getAggregates();
+            window.listBatches().forEach(this::emitGroups);
+        });
     }
 
     private void emitGroups(GroupBatch batch) {
@@ -345,7 +349,7 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
     }
 
     private StoredPanes getStored() {
-        return Objects.requireNonNull(stored, "the state is not open");
+        return getAssembler().getStored();
     }
 
     private WindowAssembler getAssembler() {

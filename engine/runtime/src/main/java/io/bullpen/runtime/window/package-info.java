@@ -6,7 +6,7 @@
  * rows --> PaneAggregateOperator --partial aggregates--> WindowMergeOperator ------------------------> window results
  *                                  as ordinary columns,    write buffer --> StoredPanes --> WindowAssembler
  *                                  through any filters,    on the heap      immutable        BlockAggregates: long HOP
- *                                  joins and exchanges                      segments         WindowSets: value sets
+ *                                  joins and exchanges                      segments         WindowCache: CUMULATE, sets
  * </pre>
  *
  * Both operators keep their groups in a {@link io.bullpen.runtime.window.PaneTable}. A {@code RowGrouper} finds the

@@ -72,7 +72,7 @@ class ManyKeysTest extends WindowFixture {
                 random,
                 (binder, downstream) -> new PaneAggregateOperator(plan, new SharedKeyTable(keys), binder, downstream),
                 List.of(QUANTITY));
-        int keysPerStep = PaneAggregateOperator.MAX_GROUP_COUNT * 2 / 3;
+        int keysPerStep = PaneAggregateOperator.MAX_GROUP_BYTES / PaneAggregateOperator.GROUP_OVERHEAD_BYTES * 2 / 3;
         List<Integer> emittedCounts = new ArrayList<>();
         for (long time = 0; time < 3; time++) {
             var step = new Step(Position.atTime(time), Position.atTime(time + 1), false);

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Percentiles merge their values in bulk or one by one, depending on the sizes of the sets. */
 class WindowPercentileTest extends WindowFixture {
     @ParameterizedTest
-    @CsvSource({"1, 0.9", "3, 0.02", "12, 0.02", "12, 0.9"})
+    @CsvSource({"1, 0.9", "3, 0.02", "12, 0.02", "12, 0.9", "30, 0.02"})
     void equalsOracleOnSetsOfAnySize(int paneCount, double extremeProbability) {
         List<AggregateCall> calls = COLUMNS.stream()
                 .flatMap(column -> Stream.of(0.125, 0.5, 1.0)
@@ -44,6 +44,9 @@ class WindowPercentileTest extends WindowFixture {
             }
             harness.feedRows(rows.subList(firstRow, rows.size()));
             results.addAll(finishAt(harness, (pane + 1) * PANE));
+            if (pane == 15) {
+                harness.getOperator().getState().operator().clearCaches();
+            }
         }
         results.addAll(finishAt(harness, CENTURY_NANOS));
 

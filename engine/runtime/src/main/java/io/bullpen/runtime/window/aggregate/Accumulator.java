@@ -42,8 +42,6 @@ interface Accumulator {
         addValues(partials, batch);
     }
 
-    default void addGroups(GroupedRows batch) {}
-
     /** Writes the state of {@code groups[i]} to row i of {@code partials}, which are empty. */
     void writePartials(int[] groups, int rowCount, Vector[] partials);
 

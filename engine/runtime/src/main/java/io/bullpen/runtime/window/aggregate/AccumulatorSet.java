@@ -19,9 +19,11 @@ import java.util.function.Supplier;
 final class AccumulatorSet {
     private final GroupStore store;
     private final boolean ordered;
+    private final AggregateTable.SetUse setUse;
     private final Map<StateKey, SharedAccumulator> accumulators = new LinkedHashMap<>();
 
-    AccumulatorSet(GroupStore store, boolean ordered) {
+    AccumulatorSet(GroupStore store, boolean ordered, AggregateTable.SetUse setUse) {
+        this.setUse = setUse;
         this.store = store;
         this.ordered = ordered;
     }
@@ -32,6 +34,15 @@ final class AccumulatorSet {
 
     ResultWriter addCall(AggregateCall call) {
         AggregateFunction function = call.function();
+        if (usesSortedWords(call)) {
+            boolean distinct = function == AggregateFunction.COUNT_DISTINCT;
+            return shareState(
+                            call,
+                            function.getDefinition().stateFactory(),
+                            SortedWordsAccumulator.class,
+                            () -> new SortedWordsAccumulator(getArgument(call), distinct))
+                    .bindResults(call);
+        }
         return switch (function) {
             case COUNT -> addCount(call)::writeCounts;
             case COUNT_DISTINCT ->
@@ -61,6 +72,15 @@ final class AccumulatorSet {
                                 : new FirstLastAccumulator(function, getArgument(call), store))::writeValues;
             default -> addState(call).bindResults(call);
         };
+    }
+
+    /** Distinct values otherwise get IDs, whose bitmaps take rows faster than an array that must be sorted. */
+    private boolean usesSortedWords(AggregateCall call) {
+        return call.function().hasTrait(AggregateDefinition.Trait.RETAINS_VALUES)
+                && SortedWordsAccumulator.supportsType(getArgument(call).type())
+                && (call.function() == AggregateFunction.COUNT_DISTINCT
+                        ? setUse == AggregateTable.SetUse.MERGED
+                        : setUse != AggregateTable.SetUse.INCREMENTAL);
     }
 
     private CountAccumulator addCount(AggregateCall call) {

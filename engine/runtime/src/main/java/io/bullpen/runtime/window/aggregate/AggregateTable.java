@@ -1,14 +1,17 @@
 package io.bullpen.runtime.window.aggregate;
 
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.BatchScope;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.state.RowFormat;
 import io.bullpen.runtime.tile.TileColumn;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -16,12 +19,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a list of aggregate calls for any number of groups. */
 public final class AggregateTable {
-    /** A group that always exists and never holds a row. It is a valid source of a merge, but not a target. */
+    /** A group that always exists and never holds a row. */
     public static final int EMPTY_GROUP = 0;
 
     private static final Comparator<AggregateCall> CALL_ORDER = Comparator.comparing(AggregateCall::function)
@@ -32,13 +34,19 @@ public final class AggregateTable {
     private final List<ResultWriter> resultWriters;
     private final List<SharedAccumulator> accumulators;
     private final boolean dependsOnOrder;
-    private final Map<Scope, BatchAdder> mergers = new EnumMap<>(Scope.class);
     private final Map<Scope, GroupCodec> codecs = new EnumMap<>(Scope.class);
+    private final boolean hasObjects;
+    private final ValueSetAccumulator[] valueSets;
     private @Nullable Input ownPartials;
 
-    /** If {@code ordered}, the caller must add each group's values and partials, and merge groups, in event order. */
+    /** If {@code ordered}, the caller must add each group's values and partials, in event order. */
     public AggregateTable(List<AggregateCall> calls, boolean ordered) {
-        AccumulatorSet accumulatorSet = new AccumulatorSet(store, ordered);
+        this(calls, ordered, SetUse.ROWS);
+    }
+
+    /** Tables with any {@code setUse} read each other's partials. */
+    public AggregateTable(List<AggregateCall> calls, boolean ordered, SetUse setUse) {
+        AccumulatorSet accumulatorSet = new AccumulatorSet(store, ordered, setUse);
         // Tables whose calls differ only in their order then share the generated loops.
         Map<AggregateCall, ResultWriter> writers = new HashMap<>();
         calls.stream().sorted(CALL_ORDER).forEach(call -> writers.put(call, accumulatorSet.addCall(call)));
@@ -46,6 +54,12 @@ public final class AggregateTable {
         accumulators = accumulatorSet.getAccumulators();
         dependsOnOrder =
                 accumulators.stream().anyMatch(shared -> shared.accumulator() instanceof OrderedFirstLastAccumulator);
+        hasObjects = !listStringInputs(/* partials= */ true).isEmpty()
+                || accumulators.stream().anyMatch(shared -> shared.accumulator() instanceof ObjectAccumulator);
+        valueSets = accumulators.stream()
+                .map(SharedAccumulator::accumulator)
+                .filter(ValueSetAccumulator.class::isInstance)
+                .toArray(ValueSetAccumulator[]::new);
         store.allocateGroup();
     }
 
@@ -76,8 +90,27 @@ public final class AggregateTable {
         };
     }
 
+    /** Returns true if the state of a group can be far larger than {@link #getGroupBytes}. */
+    public boolean hasObjects() {
+        return hasObjects;
+    }
+
     public boolean hasValueSets() {
-        return accumulators.stream().anyMatch(shared -> shared.accumulator() instanceof ValueSetAccumulator);
+        return valueSets.length > 0;
+    }
+
+    /** Returns true if a value set is not a sorted array, and so is slow to merge. */
+    public boolean hasIncrementalSets() {
+        return Arrays.stream(valueSets).anyMatch(ValueSetAccumulator.Incremental.class::isInstance);
+    }
+
+    /** Returns the strings among the arguments, or among the selected values of partials. */
+    public List<Expression> listStringInputs(boolean partials) {
+        return accumulators.stream()
+                .filter(shared -> !partials || shared.accumulator() instanceof SelectingAccumulator)
+                .flatMap(shared -> shared.listInputs(partials ? InputKind.PARTIALS : InputKind.VALUES).stream())
+                .filter(input -> input.type().kind() == TypeKind.VARCHAR)
+                .toList();
     }
 
     /** Returns true if the values of a group must be added in event order. */
@@ -171,33 +204,12 @@ public final class AggregateTable {
         resultWriters.get(callIndex).writeResults(groups, rowCount, target);
     }
 
-    /** Adds the state of {@code sources[i]} to {@code targets[i]}. */
-    public void mergeGroups(Scope scope, int[] sources, int[] targets, int groupCount) {
-        mergers.computeIfAbsent(scope, this::createMerger)
-                .addBatch(new Vector[0], new GroupedRows(sources, targets, groupCount));
-    }
-
-    /**
-     * Adds the value sets of {@code sources[i]} to the multisets of {@code targets[i]} if {@code change} is 1, and removes them again if it is -1.
-     */
-    public void addMultiplicities(int[] sources, int[] targets, int groupCount, int change) {
-        for (SharedAccumulator shared : accumulators) {
-            if (shared.accumulator() instanceof ValueSetAccumulator distinct) {
-                distinct.addMultiplicities(new GroupedRows(sources, targets, groupCount), change);
-            }
-        }
-    }
-
-    /** Empties the {@link Scope#SCALARS} of {@code groups}. */
+    /** Empties the {@link Scope#SCALARS} state of {@code groups}. */
     public void resetScalars(int[] groups, int groupCount) {
         for (int i = 0; i < groupCount; i++) {
             store.resetGroup(groups[i]);
         }
-        for (SharedAccumulator shared : accumulators) {
-            if (Scope.SCALARS.includes(shared.accumulator())) {
-                shared.accumulator().removeObjects(groups, groupCount);
-            }
-        }
+        listAccumulators(Scope.SCALARS).forEach(shared -> shared.accumulator().removeObjects(groups, groupCount));
     }
 
     public GroupCodec getCodec(Scope scope) {
@@ -216,22 +228,11 @@ public final class AggregateTable {
         return store.getStride() * Long.BYTES;
     }
 
-    /** Returns about the stored size of the distinct values of one argument in all groups. */
-    public long estimateDistinctBytes() {
-        return findMaximum(ValueSetAccumulator::estimateValueBytes);
-    }
-
     /** Returns about the stored size of the largest set of distinct values. */
     public long estimateLargestSetBytes() {
-        return findMaximum(ValueSetAccumulator::estimateLargestSetBytes);
-    }
-
-    private long findMaximum(ToLongFunction<ValueSetAccumulator> estimator) {
         long maxBytes = 0;
-        for (int i = 0; i < accumulators.size(); i++) {
-            if (accumulators.get(i).accumulator() instanceof ValueSetAccumulator distinct) {
-                maxBytes = Math.max(maxBytes, estimator.applyAsLong(distinct));
-            }
+        for (ValueSetAccumulator sets : valueSets) {
+            maxBytes = Math.max(maxBytes, sets.estimateLargestSetBytes());
         }
         return maxBytes;
     }
@@ -250,10 +251,6 @@ public final class AggregateTable {
         return batch -> adder.addBatch(columns.readVectors(), batch);
     }
 
-    private BatchAdder createMerger(Scope scope) {
-        return new BatchAdder(store, InputKind.GROUPS, listAccumulators(scope));
-    }
-
     private List<SharedAccumulator> listAccumulators(Scope scope) {
         return accumulators.stream()
                 .filter(shared -> scope.includes(shared.accumulator()))
@@ -270,6 +267,16 @@ public final class AggregateTable {
     /** Bound arguments. */
     public interface RunInput extends Input {
         void addRuns(MaskedRuns runs);
+    }
+
+    /** The main use of a table's value sets, which decides their representation. */
+    public enum SetUse {
+        /** They take rows, and are read once. */
+        ROWS,
+        /** They are merged from a few parts for each window. */
+        MERGED,
+        /** They are read after each of many small changes. */
+        INCREMENTAL
     }
 
     /** A part of the state of a group. */

@@ -147,7 +147,6 @@ final class BatchAdder {
             switch (kind) {
                 case VALUES -> accumulator.addValues(inputs, batch);
                 case PARTIALS -> accumulator.addPartials(inputs, batch);
-                case GROUPS -> accumulator.addGroups(batch);
             }
         }
     }
@@ -162,7 +161,7 @@ final class BatchAdder {
                     passMembers.stream().map(member -> member.accumulator).toArray(Accumulator[]::new);
             List<UpdateCall> calls =
                     passMembers.stream().map(Member::createCall).toList();
-            loop = UpdateLoopGenerator.getLoop(new UpdateLoop.Shape(kind, calls, store.getStride()));
+            loop = UpdateLoopGenerator.getLoop(new UpdateLoop.Shape(calls, store.getStride()));
         }
 
         void addRows(GroupedRows batch) {

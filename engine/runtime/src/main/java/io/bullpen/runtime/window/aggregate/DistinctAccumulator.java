@@ -22,9 +22,9 @@ import java.util.stream.IntStream;
  * The set of an argument's values, as IDs. The lowest IDs are in {@link GroupBitmaps}, and only a group with others has an
  * object. A partial is the size of the set and then its values.
  *
- * <p>The group of a sliding window has <em>multiplicities</em> instead: for each ID, the number of its panes that contain it.
+ * <p>The group of a sliding window has <em>multiplicities</em> instead: for each ID, the number of its partials that contain it.
  */
-final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements ValueSetAccumulator {
+final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements ValueSetAccumulator.Incremental {
     private static final int MIN_COMPACTION_SIZE = 1 << 14;
     private static final int MAX_DECODED_BYTES = 1 << 20;
     private static final long MAP_OVERHEAD_BYTES = 112;
@@ -41,6 +41,8 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
     private final byte[] idFlags = new byte[GroupBitmaps.ID_LIMIT];
     private final Vector[] selectedValues;
     private final Vector[] decodedValues;
+    private IntArrayList valueGroups = new IntArrayList();
+    private Vector decodedSet;
     private int[] missedRows = {};
     private int[] missedGroups = {};
     private int[] valueIds = {};
@@ -53,6 +55,7 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
         values = new KeyTable(List.of(argument.type()));
         selectedValues = new Vector[] {new Vector(argument.type())};
         decodedValues = new Vector[] {new Vector(argument.type())};
+        decodedSet = new Vector(argument.type());
     }
 
     @Override
@@ -90,19 +93,6 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
     }
 
     @Override
-    void addObject(IdSet target, IdSet source) {
-        target.addAll(source);
-        largestSetSize = Math.max(largestSetSize, target.size());
-    }
-
-    @Override
-    public void addGroups(GroupedRows batch) {
-        reserveBitmaps();
-        bitmaps.addGroups(batch);
-        super.addGroups(batch);
-    }
-
-    @Override
     boolean hasState(int group) {
         return super.hasState(group) || bitmaps.countIds(group) > 0;
     }
@@ -115,28 +105,43 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
     }
 
     @Override
-    void addSerialized(int group, ByteReader source) {
-        int valueCount = source.readVarintAsInt();
-        VectorCodec.readRows(source, decodedValues[0], valueCount);
-        internValues(decodedValues, valueCount);
-        if (decodedValues[0].getDictionary().exceeds(MAX_DECODED_BYTES)) {
-            decodedValues[0].setDictionary(new StringDictionary());
-        }
-        for (int i = 0; i < valueCount; i++) {
-            addId(group, valueIds[i]);
+    public void addPartials(Vector[] partials, GroupedRows batch) {
+        internPartials(partials[0], batch);
+        for (int i = 0; i < valueGroups.size(); i++) {
+            addId(valueGroups.getInt(i), valueIds[i]);
         }
     }
 
     @Override
-    public void addMultiplicities(GroupedRows batch, int change) {
-        for (int i = 0; i < batch.size(); i++) {
-
-            Int2IntOpenHashMap counts = multiplicities.getOrCreateObject(batch.groups()[i]);
-            for (int id : listIds(batch.rows()[i]).toIntArray()) {
-                if (counts.addTo(id, change) == -change) {
-                    counts.remove(id);
-                }
+    public void addMultiplicities(Vector partials, GroupedRows batch, int change) {
+        internPartials(partials, batch);
+        for (int i = 0; i < valueGroups.size(); i++) {
+            Int2IntOpenHashMap counts = multiplicities.getOrCreateObject(valueGroups.getInt(i));
+            if (counts.addTo(valueIds[i], change) == -change) {
+                counts.remove(valueIds[i]);
             }
+        }
+    }
+
+    /** Lists the ID and the group of each value of {@code partials}. Most sets are small, so all values are looked up together. */
+    private void internPartials(Vector partials, GroupedRows batch) {
+        Vector all = decodedValues[0];
+        all.reset(0);
+        valueGroups.clear();
+        if (decodedSet.getDictionary().exceeds(MAX_DECODED_BYTES)) {
+            decodedSet.setDictionary(StringDictionary.createUnindexed(0));
+        }
+        forEachPartial(partials, batch, (group, partial) -> {
+            var source = new ByteReader(partial);
+            int valueCount = source.readVarintAsInt();
+            VectorCodec.readRows(source, decodedSet, valueCount);
+            all.appendRange(valueGroups.size(), decodedSet, 0, valueCount);
+            for (int i = 0; i < valueCount; i++) {
+                valueGroups.add(group);
+            }
+        });
+        if (!valueGroups.isEmpty()) {
+            internValues(decodedValues, valueGroups.size());
         }
     }
 
@@ -159,8 +164,7 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
         }
     }
 
-    @Override
-    public long estimateValueBytes() {
+    private long estimateValueBytes() {
         Vector column = values.getColumn(0);
         return column.getType().kind() == TypeKind.VARCHAR
                 ? column.getDictionary().getOffset(column.getDictionary().size())
@@ -184,6 +188,8 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
         values.clear();
         cachedIds.clear();
         decodedValues[0] = new Vector(decodedValues[0].getType());
+        decodedSet = new Vector(decodedSet.getType());
+        valueGroups = new IntArrayList();
         valueIds = IntArrays.EMPTY_ARRAY;
         largestSetSize = 0;
         compactionSize = MIN_COMPACTION_SIZE;

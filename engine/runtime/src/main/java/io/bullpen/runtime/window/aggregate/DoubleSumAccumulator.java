@@ -129,11 +129,6 @@ final class DoubleSumAccumulator implements Accumulator {
     }
 
     @Override
-    public void addGroups(GroupedRows batch) {
-        residues.addGroups(batch);
-    }
-
-    @Override
     public void writePartials(int[] groups, int rowCount, Vector[] partials) {
         store.gatherOptionalWords(presence, offset, groups, rowCount, partials[0]);
         store.gatherWords(offset + 1, groups, rowCount, partials[1]);

@@ -39,14 +39,6 @@ final class GroupBitmaps {
         Arrays.fill(flags, 0, wordsPerGroup * Long.SIZE, (byte) 0);
     }
 
-    void addGroups(GroupedRows batch) {
-        for (int i = 0; i < batch.size(); i++) {
-            for (int offset = 0; offset < wordsPerGroup; offset++) {
-                words[batch.groups()[i] * wordsPerGroup + offset] |= words[batch.rows()[i] * wordsPerGroup + offset];
-            }
-        }
-    }
-
     int countIds(int group) {
         int count = 0;
         for (int offset = 0; offset < countWords(group); offset++) {

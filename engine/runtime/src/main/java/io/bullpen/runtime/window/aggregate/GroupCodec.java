@@ -121,6 +121,18 @@ public final class GroupCodec {
             }
         }
 
+        /** Reads the next groups, and adds or removes their {@link AggregateTable.Scope#VALUE_SETS}, which are those of this codec. */
+        public void readMultiplicities(ByteReader source, GroupedRows batch, int change) {
+            ByteSlice[] states = writtenLayout.readStates(source);
+            for (int i = 0; i < stateIndexes.length; i++) {
+                SharedAccumulator target = targets.get(i);
+                readPartials(new ByteReader(states[stateIndexes[i]]), batch.size(), Position.BEGINNING, target);
+                ((ValueSetAccumulator.Incremental) target.accumulator())
+                        .addMultiplicities(target.partials()[0], batch, change);
+                discardPartials(target);
+            }
+        }
+
         private void readPartials(ByteReader source, int rowCount, Position paneStart, SharedAccumulator shared) {
             Vector[] partials = shared.partials();
             discardPartials(shared);

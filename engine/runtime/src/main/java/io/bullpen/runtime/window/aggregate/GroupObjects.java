@@ -87,10 +87,6 @@ final class GroupObjects<T> {
         return Math.min(1, (double) peakObjectBytes / totalBytes);
     }
 
-    boolean isEmpty() {
-        return objects.isEmpty();
-    }
-
     long getRetainedBytes() {
         for (int i = 0; i < changedGroups.size(); i++) {
             int group = changedGroups.getInt(i);

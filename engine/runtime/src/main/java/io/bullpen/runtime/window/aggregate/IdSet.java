@@ -31,19 +31,6 @@ final class IdSet {
         }
     }
 
-    void addAll(IdSet other) {
-        if (other.bitmap.length > bitmap.length) {
-            extendBitmap(other.bitmap.length);
-        }
-        for (int index = 0; index < other.bitmap.length; index++) {
-            setBits(index, other.bitmap[index]);
-        }
-        // In hash order, the IDs would form long probe sequences in this set while it is still small.
-        for (int id : other.listSparseIds()) {
-            add(id);
-        }
-    }
-
     int size() {
         return bitmapIdCount + countSparseIds();
     }

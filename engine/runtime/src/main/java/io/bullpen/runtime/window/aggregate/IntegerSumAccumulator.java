@@ -74,7 +74,7 @@ final class IntegerSumAccumulator implements Accumulator {
     /** After one sum has exceeded a word, others probably will, and the branch of {@link #addWord} is unpredictable. */
     @Override
     public WordUpdate findWordUpdate(InputKind kind) {
-        return upperWords.length > 0 && kind != InputKind.GROUPS ? wideUpdate : narrowUpdate;
+        return upperWords.length > 0 ? wideUpdate : narrowUpdate;
     }
 
     long addWord(long previous, long word, int group) {
@@ -140,17 +140,6 @@ final class IntegerSumAccumulator implements Accumulator {
                     reserveUpperWords();
                     upperWords[2 * batch.groups()[i] + 1] += carries[batch.rows()[i]];
                 }
-            }
-        }
-    }
-
-    @Override
-    public void addGroups(GroupedRows batch) {
-        if (upperWords.length > 0) {
-            reserveUpperWords();
-            for (int i = 0; i < batch.size(); i++) {
-                addToMiddle(batch.groups()[i], upperWords[2 * batch.rows()[i]]);
-                upperWords[2 * batch.groups()[i] + 1] += upperWords[2 * batch.rows()[i] + 1];
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.bullpen.runtime.window.aggregate;
 
-import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SqlType;
@@ -16,20 +15,21 @@ abstract class ObjectAccumulator<T> implements Accumulator {
 
     private final List<Expression> inputs;
 
+    @FunctionalInterface
+    interface PartialConsumer {
+        void acceptPartial(int group, ByteSlice partial);
+    }
+
     ObjectAccumulator(List<Expression> inputs, GroupObjects<T> objects) {
         this.inputs = inputs;
         this.objects = objects;
     }
-
-    abstract void addObject(T target, T source);
 
     boolean hasState(int group) {
         return objects.findObject(group) != null;
     }
 
     abstract void serializeState(int group, ByteWriter target);
-
-    abstract void addSerialized(int group, ByteReader source);
 
     @Override
     public final List<ColumnReference> getPartialColumns() {
@@ -41,9 +41,8 @@ abstract class ObjectAccumulator<T> implements Accumulator {
         return inputs;
     }
 
-    @Override
-    public final void addPartials(Vector[] partials, GroupedRows batch) {
-        Vector states = partials[0];
+    /** Passes the group and the bytes of each present row of {@code batch} to {@code consumer}. */
+    static void forEachPartial(Vector states, GroupedRows batch, PartialConsumer consumer) {
         StringDictionary dictionary = states.getDictionary();
         for (int i = 0; i < batch.size(); i++) {
             int row = batch.rows()[i];
@@ -51,17 +50,7 @@ abstract class ObjectAccumulator<T> implements Accumulator {
                 int code = (int) states.getWords()[row];
                 ByteSlice bytes =
                         new ByteSlice(dictionary.getBytes(), dictionary.getOffset(code), dictionary.getLength(code));
-                addSerialized(batch.groups()[i], new ByteReader(bytes));
-            }
-        }
-    }
-
-    @Override
-    public void addGroups(GroupedRows batch) {
-        for (int i = 0; !objects.isEmpty() && i < batch.size(); i++) {
-            T source = objects.findObject(batch.rows()[i]);
-            if (source != null) {
-                addObject(objects.getOrCreateObject(batch.groups()[i]), source);
+                consumer.acceptPartial(batch.groups()[i], bytes);
             }
         }
     }

@@ -68,15 +68,6 @@ abstract class SelectingAccumulator implements Accumulator {
     }
 
     @Override
-    public final void addGroups(GroupedRows batch) {
-        if (value.isSingleWord()) {
-            return;
-        }
-        Vector[] partials = new SharedAccumulator(this).computePartials(batch.rows(), batch.size());
-        addValues(partials, GroupedRows.ofAllRows(batch.groups(), batch.size()));
-    }
-
-    @Override
     public void writePartials(int[] groups, int rowCount, Vector[] partials) {
         writeValues(groups, rowCount, partials[0]);
     }

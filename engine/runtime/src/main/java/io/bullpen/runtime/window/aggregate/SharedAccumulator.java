@@ -48,7 +48,6 @@ record SharedAccumulator(Accumulator accumulator, List<String> callNames, Vector
         return switch (kind) {
             case VALUES -> accumulator.getInputs();
             case PARTIALS -> List.copyOf(getPartialColumns(callNames.getFirst()));
-            case GROUPS -> List.of();
         };
     }
 

@@ -1,6 +1,7 @@
 package io.bullpen.runtime.window.aggregate;
 
 import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
@@ -84,18 +85,17 @@ sealed class StateAccumulator extends ObjectAccumulator<AggregateState> {
     }
 
     @Override
-    void addObject(AggregateState target, AggregateState source) {
-        target.addState(source);
-    }
-
-    @Override
     void serializeState(int group, ByteWriter target) {
         objects.getOrCreateObject(group).writeTo(target);
     }
 
     @Override
-    void addSerialized(int group, ByteReader source) {
-        objects.getOrCreateObject(group).addFrom(source);
+    public void addPartials(Vector[] partials, GroupedRows batch) {
+        forEachPartial(partials[0], batch, this::addSerialized);
+    }
+
+    void addSerialized(int group, ByteSlice partial) {
+        objects.getOrCreateObject(group).addFrom(new ByteReader(partial));
     }
 
     ResultWriter bindResults(AggregateCall call) {
@@ -139,8 +139,8 @@ sealed class StateAccumulator extends ObjectAccumulator<AggregateState> {
         compactionBytes = MIN_COMPACTION_BYTES + factory.dictionary.getRetainedBytes() + getRetainedBytes();
     }
 
-    /** Runs an aggregate that retains its values. */
-    static final class OfValues extends StateAccumulator implements ValueSetAccumulator {
+    /** Runs the percentiles, in a tree. */
+    static final class OfValues extends StateAccumulator implements ValueSetAccumulator.Incremental {
         /** The stored form of a value is smaller than its node by at least this factor. */
         private static final int MIN_COMPRESSION = 2;
 
@@ -149,27 +149,30 @@ sealed class StateAccumulator extends ObjectAccumulator<AggregateState> {
         }
 
         @Override
-        public void addMultiplicities(GroupedRows batch, int change) {
-            if (change > 0) {
-                addGroups(batch);
-                return;
-            }
-            for (int i = 0; i < batch.size(); i++) {
-                AggregateState source = objects.findObject(batch.rows()[i]);
-                if (source != null) {
-                    objects.getOrCreateObject(batch.groups()[i]).subtractState(source);
-                }
-            }
+        void addSerialized(int group, ByteSlice partial) {
+            objects.getOrCreateObject(group).addFrom(convertPartial(partial));
         }
 
         @Override
-        public long estimateValueBytes() {
-            return getRetainedBytes() / MIN_COMPRESSION;
+        public void addMultiplicities(Vector partials, GroupedRows batch, int change) {
+            prepareBatch(partials);
+            forEachPartial(partials, batch, change > 0 ? this::addSerialized : this::subtractSerialized);
+        }
+
+        private void subtractSerialized(int group, ByteSlice partial) {
+            AggregateState removed = super.factory.createState();
+            removed.addFrom(convertPartial(partial));
+            objects.getOrCreateObject(group).subtractState(removed);
+        }
+
+        private ByteReader convertPartial(ByteSlice partial) {
+            return SortedWordsAccumulator.convertPartial(
+                    partial, super.factory.context.domains().getFirst());
         }
 
         @Override
         public long estimateLargestSetBytes() {
-            return (long) (estimateValueBytes() * objects.estimateLargestShare());
+            return (long) (getRetainedBytes() * objects.estimateLargestShare()) / MIN_COMPRESSION;
         }
     }
 }

@@ -15,5 +15,5 @@ interface UpdateLoop {
     record UpdateCall(WordUpdate update, List<Integer> columnIndexes, boolean marked) {}
 
     /** Everything that the code of a loop depends on. */
-    record Shape(InputKind kind, List<UpdateCall> calls, int stride) {}
+    record Shape(List<UpdateCall> calls, int stride) {}
 }

@@ -64,8 +64,7 @@ final class UpdateLoopGenerator {
     private final Map<UpdateCall, List<StateWord>> wordsByCall = new LinkedHashMap<>();
     private final int indexSlot;
 
-    /** Holds the row, or the start of the source group. */
-    private final int sourceSlot;
+    private final int rowSlot;
 
     private final int groupSlot;
     private final int startSlot;
@@ -80,7 +79,7 @@ final class UpdateLoopGenerator {
         this.code = code;
         this.shape = shape;
         indexSlot = code.allocateLocal(TypeKind.INT);
-        sourceSlot = code.allocateLocal(TypeKind.INT);
+        rowSlot = code.allocateLocal(TypeKind.INT);
         groupSlot = code.allocateLocal(TypeKind.INT);
         startSlot = code.allocateLocal(TypeKind.INT);
     }
@@ -133,10 +132,7 @@ final class UpdateLoopGenerator {
     }
 
     private void emitRow(int[] accumulatorSlots) {
-        code.aload(ROWS_SLOT).iload(indexSlot).iaload();
-        code.loadConstant(shape.kind() == InputKind.GROUPS ? shape.stride() : 1)
-                .imul()
-                .istore(sourceSlot);
+        code.aload(ROWS_SLOT).iload(indexSlot).iaload().istore(rowSlot);
         for (int i = 0; i < accumulatorSlots.length; i++) {
             Label afterCall = code.newLabel();
             emitGuard(shape.calls().get(i), afterCall);
@@ -145,17 +141,10 @@ final class UpdateLoopGenerator {
         }
     }
 
-    /** Jumps to {@code afterCall} if the source has no value for {@code call}. */
+    /** Jumps to {@code afterCall} if the row has no value for {@code call}. */
     private void emitGuard(UpdateCall call, Label afterCall) {
-        PresenceBit presence = call.update().presence();
         if (call.marked()) {
-            code.aload(getInputSlots(call, 0).marks())
-                    .iload(sourceSlot)
-                    .baload()
-                    .ifne(afterCall);
-        } else if (shape.kind() == InputKind.GROUPS && presence != null) {
-            loadStateAndIndex(sourceSlot, presence.offset()).laload();
-            code.loadConstant(presence.mask()).land().lconst_0().lcmp().ifeq(afterCall);
+            code.aload(getInputSlots(call, 0).marks()).iload(rowSlot).baload().ifne(afterCall);
         }
     }
 
@@ -195,7 +184,7 @@ final class UpdateLoopGenerator {
                 loadSourceWord(call, 0, kind);
                 code.loadConstant(Long.SIZE - 1).lshr();
                 code.aload(getInputSlots(call, 0).highBits())
-                        .iload(sourceSlot)
+                        .iload(rowSlot)
                         .laload()
                         .lxor();
             }
@@ -209,11 +198,7 @@ final class UpdateLoopGenerator {
     }
 
     private void loadSourceWord(UpdateCall call, int input, TypeKind kind) {
-        if (shape.kind() == InputKind.GROUPS) {
-            loadStateAndIndex(sourceSlot, call.update().offset() + input).laload();
-        } else {
-            code.aload(getInputSlots(call, input).words()).iload(sourceSlot).laload();
-        }
+        code.aload(getInputSlots(call, input).words()).iload(rowSlot).laload();
         convertFromBits(kind);
     }
 

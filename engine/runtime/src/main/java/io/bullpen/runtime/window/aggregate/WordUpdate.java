@@ -31,7 +31,7 @@ record WordUpdate(int offset, @Nullable PresenceBit presence, List<WordFunction>
         STATE_0,
         STATE_1,
         STATE_2,
-        /** The row's word of the first column, or the accumulator's first word of a source group. */
+        /** The row's word of the first column. */
         INPUT_0,
         INPUT_1,
         INPUT_2,
