@@ -236,7 +236,7 @@ final class OperatorFormatter {
         labelColumns(join.inputColumns().getLast(), "right.");
         labelColumns(join.inputColumns().getFirst(), "");
         JoinRange range = join.range();
-        return "%s keys=%s right_time=[%s, %s]%s"
+        return "%s keys=%s right_time=[%s, %s]%s%s"
                 .formatted(
                         range.asOf() ? "AsOfJoin" : "IntervalJoin " + (join.outer() ? "left" : "inner"),
                         formatExpressions(join.keys()),
@@ -244,7 +244,24 @@ final class OperatorFormatter {
                         range.upperNanos() == JoinRange.UNBOUNDED_FOLLOWING
                                 ? "unbounded"
                                 : formatDuration(range.upperNanos()),
-                        join.condition() instanceof Literal ? "" : " condition=" + formatExpression(join.condition()));
+                        join.condition() instanceof Literal ? "" : " condition=" + formatExpression(join.condition()),
+                        join.rangeCalls().isEmpty()
+                                ? ""
+                                : " per_left_row="
+                                        + join.rangeCalls().stream()
+                                                .map(this::labelRangeCall)
+                                                .toList());
+    }
+
+    private String labelRangeCall(AggregateCall call) {
+        Expression condition = Objects.requireNonNull(call.secondArgument());
+        String label = "%s(%s%s)"
+                .formatted(
+                        call.function(),
+                        call.argument() == null ? "*" : formatExpression(call.argument()),
+                        condition instanceof Literal ? "" : " WHERE " + formatExpression(condition));
+        labelsByColumnName.put(call.name(), label);
+        return label;
     }
 
     private void labelColumns(List<NamedExpression> columns, String prefix) {

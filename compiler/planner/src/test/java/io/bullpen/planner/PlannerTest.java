@@ -1,5 +1,10 @@
 package io.bullpen.planner;
 
+import io.bullpen.planner.cost.StreamStatistics;
+import io.bullpen.planner.cost.RowSample;
+import io.bullpen.planner.cost.CostModel;
+import org.assertj.core.data.Offset;
+import java.util.function.DoubleUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -90,6 +95,25 @@ class PlannerTest {
                         .isInstanceOfSatisfying(
                                 PhysicalOperator.Output.class,
                                 found -> assertThat(found.keys()).hasSize(1)));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT * FROM pairs | true
+            SELECT AVG(gain / 3) FROM TUMBLE(TABLE pairs, DESCRIPTOR(trade_time), INTERVAL '1' SECOND) GROUP BY window_start, window_end | true
+            SELECT AVG(gain) FROM TUMBLE(TABLE pairs, DESCRIPTOR(trade_time), INTERVAL '1' SECOND) GROUP BY window_start, window_end | false
+            """)
+    void pricesThePairsOfAJoinByTheSquareOfTheRate(String select, boolean formsPairs) throws IOException {
+        TestCatalog catalog = new TestCatalog("");
+        PhysicalPlan plan = catalog.buildPlan(catalog.createQueries("""
+                CREATE QUERY q AS WITH pairs AS (SELECT t.trade_time, q.price - t.price AS gain FROM trades t JOIN trades q
+                ON t.symbol = q.symbol AND q.trade_time BETWEEN t.trade_time - INTERVAL '1' SECOND AND t.trade_time) %s
+                """.formatted(select), 0));
+        DoubleUnaryOperator nanosPerEvent =
+                rate -> CostModel.estimateNanosPerEvent(plan, new StreamStatistics(4, rate, 0, RowSample.NONE));
+
+        assertThat(nanosPerEvent.applyAsDouble(4e6) / nanosPerEvent.applyAsDouble(2e6))
+                .isCloseTo(formsPairs ? 2 : 1, Offset.offset(0.1));
     }
 
     @Test

@@ -29,6 +29,12 @@ public final class CostModel {
     private static final double JSON_DECODE_NANOS = 28;
     private static final double FILTER_NANOS = 1;
     private static final double JOIN_NANOS = 15;
+
+    /** Storing a row of a stream join and searching it, and listing one result and reading its columns. */
+    private static final double STORED_ROW_NANOS = 40;
+
+    private static final double PAIR_NANOS = 6;
+
     /** Decoding and gathering a column after an exchange, and testing it once for all filters. */
     private static final double FILTERED_COLUMN_NANOS = 12;
 
@@ -230,7 +236,7 @@ public final class CostModel {
             case PhysicalOperator.PaneAggregate pane -> pane.combining() ? PARTIAL_NANOS : UPDATE_NANOS;
             case PhysicalOperator.WindowMerge _ -> PARTIAL_NANOS;
             case PhysicalOperator.WholeKey _ -> UPDATE_NANOS;
-            case PhysicalOperator.Join _ -> JOIN_NANOS;
+            case PhysicalOperator.Join _ -> STORED_ROW_NANOS;
             case PhysicalOperator.Union _ -> 0;
             case PhysicalOperator.Output _ -> ENCODE_NANOS;
         };
@@ -262,8 +268,9 @@ public final class CostModel {
                                 Objects.requireNonNull(output.groups()).keys(), input, share);
             case PhysicalOperator.PaneAggregate _, PhysicalOperator.WindowMerge _ ->
                 (inputRows + outputRows) * rowNanos;
+            case PhysicalOperator.Join _ -> inputRows * rowNanos + outputRows * PAIR_NANOS;
             case PhysicalOperator.Scan _,
-                    PhysicalOperator.Combining _,
+                    PhysicalOperator.Union _,
                     PhysicalOperator.RowWise _,
                     PhysicalOperator.RowNumber _,
                     PhysicalOperator.Output _ -> inputRows * rowNanos;

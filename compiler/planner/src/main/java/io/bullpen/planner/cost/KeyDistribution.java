@@ -24,6 +24,12 @@ public record KeyDistribution(
                 1.0 / taskCount);
     }
 
+    /** Returns the probability that two rows have the same key. Few rows have that times half their count squared fewer keys. */
+    double estimateCollisionProbability() {
+        double rowCount = 0.01;
+        return Math.clamp(2 * (rowCount - keyCount.applyAsDouble(rowCount)) / (rowCount * rowCount), 0, 1);
+    }
+
     private static DoubleUnaryOperator countUniformValues(double valueCount) {
         return rowCount -> -valueCount * Math.expm1(-rowCount / valueCount);
     }

@@ -1,5 +1,9 @@
 package io.bullpen.planner.cost;
 
+import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.logical.JoinRange;
+import java.util.stream.IntStream;
+import java.util.Optional;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
@@ -29,6 +33,9 @@ public final class RowEstimator {
     private static final double ASSUMED_EQUALITY_SELECTIVITY = 0.1;
     private static final double ASSUMED_RANGE_SELECTIVITY = 1.0 / 3;
 
+    /** A join without a bound is priced as it is after a minute. */
+    private static final double MAX_JOIN_SPAN_NANOS = 60e9;
+
     /** The multiple of a task's fair share above which frequent keys are assumed to be split. */
     private static final double MAX_UNSPLIT_LOAD = 1.4;
     /** The part of a greater excess that remains, as the cost of splitting. */
@@ -54,7 +61,7 @@ public final class RowEstimator {
         estimatesByNodeId.put(plan.nodes().getFirst().id(), source);
         plan.nodes().stream()
                 .skip(1)
-                .forEach(node -> estimatesByNodeId.put(node.id(), estimateOutput(node.operator(), getInput(node))));
+                .forEach(node -> estimatesByNodeId.put(node.id(), estimateOutput(node, getInput(node))));
     }
 
     public RowEstimate getOutput(PhysicalNode node) {
@@ -100,8 +107,8 @@ public final class RowEstimator {
         return statistics.eventsPerSecond() * (double) spanNanos / 1e9;
     }
 
-    private RowEstimate estimateOutput(PhysicalOperator operator, RowEstimate input) {
-        return switch (operator) {
+    private RowEstimate estimateOutput(PhysicalNode node, RowEstimate input) {
+        return switch (node.operator()) {
             case PhysicalOperator.Filter filter -> applyFilter(filter, input);
             case PhysicalOperator.LookupJoin join -> applySelection(join, input, 1);
             case PhysicalOperator.Exchange exchange -> applyExchange(exchange, input);
@@ -128,7 +135,14 @@ public final class RowEstimator {
                         1.0 + filled.windowCount());
             }
             case TopRows top -> applyTopRows(top, input);
-            case PhysicalOperator.Join _ -> input.selectRows(0.5, RowSample.NONE);
+            case PhysicalOperator.Join join ->
+                new RowEstimate(
+                        estimateJoinRows(node, join),
+                        input.busiestShare(),
+                        input.evenShare(),
+                        input.atReaders(),
+                        RowSample.NONE,
+                        null);
             case PhysicalOperator.Scan _,
                     PhysicalOperator.Union _,
                     PhysicalOperator.ErrorFilter _,
@@ -139,6 +153,34 @@ public final class RowEstimator {
                     SessionStarts _,
                     PhysicalOperator.Output _ -> input;
         };
+    }
+
+    /** The matches of a left row grow with the rate, so the pairs grow with its square. */
+    private double estimateJoinRows(PhysicalNode node, PhysicalOperator.Join join) {
+        List<RowEstimate> inputs = node.inputIds().stream()
+                .map(id -> Objects.requireNonNull(estimatesByNodeId.get(id)))
+                .toList();
+        double leftRows = inputs.getFirst().rowsPerEvent()
+                * (join.demands().isEmpty()
+                        ? 1
+                        : Math.min(1, join.demands().stream().mapToDouble(RowEstimator::assumeSelectivity).sum()));
+        JoinRange range = join.range();
+        if (range.asOf() || !join.rangeCalls().isEmpty() || range.getRetentionNanos() == 0) {
+            return leftRows;
+        }
+        double collisionProbability = IntStream.range(0, inputs.size())
+                .mapToObj(index -> inputs.get(index).sample().describeKeys(join.listInputKeys(index)))
+                .flatMap(Optional::stream)
+                .findFirst()
+                .orElseGet(() -> describeKeys(RowSample.NONE, join.keys()))
+                .estimateCollisionProbability();
+        long spanNanos = (long) Math.min((double) range.upperNanos() - (double) range.lowerNanos(), MAX_JOIN_SPAN_NANOS);
+        boolean testsEqualities = !join.outer() && !(join.condition() instanceof Literal);
+        double matchCount = inputs.getLast().rowsPerEvent()
+                * countEvents(spanNanos)
+                * collisionProbability
+                / (testsEqualities ? ASSUMED_KEY_COUNT : 1);
+        return leftRows * (join.outer() ? Math.max(1, matchCount) : matchCount);
     }
 
     private RowEstimate applyFilter(PhysicalOperator.Filter filter, RowEstimate input) {

@@ -212,6 +212,7 @@ final class JoinNormalizer {
                 condition,
                 join.outer() || range.asOf(),
                 placement,
+                List.of(),
                 List.of());
         var provided = new StreamProperties(
                 placement,

@@ -285,8 +285,8 @@ public final class QueryNormalizer {
     }
 
     private void addAggregate(WindowAggregateNode aggregate) {
-        List<AggregateCall> calls =
-                aggregate.calls().stream().map(bindings::resolveCall).toList();
+        List<AggregateCall> calls = aggregateRanges(
+                aggregate, aggregate.calls().stream().map(bindings::resolveCall).toList());
         Segment.Input input = finishInput(aggregate, listArguments(calls));
         boolean twoPhase = segments.isEmpty() ? query.strategy() == Strategy.TWO_PHASE : input.order() == null;
         // A join that an argument reads must precede the panes, and any other join may follow them.
@@ -301,6 +301,30 @@ public final class QueryNormalizer {
                 input, deriveStateId(inputName), aggregate.window(), keys, bounds, bindGroupCalls(calls), twoPhase));
         scope = inputName;
         omitPartialWindows(aggregate, bounds.start());
+    }
+
+    /** Returns {@code calls}, or their replacements if the last segment is a join that can aggregate its pairs itself. */
+    private List<AggregateCall> aggregateRanges(WindowAggregateNode aggregate, List<AggregateCall> calls) {
+        if (!query.usesFormat4Rules()
+                || segments.isEmpty()
+                || !(segments.getLast() instanceof Segment.Combination last
+                        && last.operator() instanceof PhysicalOperator.Join join)) {
+            return calls;
+        }
+        List<Expression> keys = bindings.resolveExpressions(
+                aggregate.keys().stream().map(NamedExpression::expression).toList());
+        RangeAggregation.Result rewritten = RangeAggregation.tryRewrite(join, pipeline, keys, calls, fallibleColumns)
+                .orElse(null);
+        if (rewritten == null) {
+            return calls;
+        }
+        inputName = Digest.createName("ranges", inputName);
+        scope = inputName;
+        pipeline = rewritten.pipeline();
+        segments.set(
+                segments.size() - 1,
+                new Segment.Combination(last.branches(), deriveStateId(inputName), rewritten.join(), last.provided()));
+        return rewritten.calls();
     }
 
     /** Lets queries with different start times share the operator of {@code node}. */

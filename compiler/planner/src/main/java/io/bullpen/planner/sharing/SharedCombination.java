@@ -1,5 +1,6 @@
 package io.bullpen.planner.sharing;
 
+import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.planner.normalization.Segment;
@@ -12,6 +13,7 @@ import java.util.TreeMap;
 final class SharedCombination {
     private final PlanNode node;
     private final List<Map<String, NamedExpression>> inputColumnsByName = new ArrayList<>();
+    private final Map<String, AggregateCall> rangeCallsByName = new TreeMap<>();
     private PhysicalOperator.Combining operator;
 
     SharedCombination(Segment.Combination segment, List<PlanNode> inputs) {
@@ -30,6 +32,9 @@ final class SharedCombination {
                 inputColumnsByName.get(index).put(column.name(), column);
             }
         }
+        if (required instanceof PhysicalOperator.Join join) {
+            join.rangeCalls().forEach(call -> rangeCallsByName.put(call.name(), call));
+        }
         if (operator instanceof PhysicalOperator.Join join
                 && required instanceof PhysicalOperator.Join other
                 && other.range().lowerNanos() < join.range().lowerNanos()) {
@@ -38,7 +43,10 @@ final class SharedCombination {
     }
 
     private PhysicalOperator buildOperator() {
-        return operator.withInputColumns(inputColumnsByName.stream()
+        PhysicalOperator.Combining combined = operator instanceof PhysicalOperator.Join join
+                ? join.withRangeCalls(List.copyOf(rangeCallsByName.values()))
+                : operator;
+        return combined.withInputColumns(inputColumnsByName.stream()
                 .map(columns -> List.copyOf(columns.values()))
                 .toList());
     }

@@ -50,6 +50,13 @@ public final class Aggregates {
             .withTraits(FALLIBLE)
             .buildWithState(NumericStates.Sum::create, NumericStates.Sum::writeAverage);
 
+    /** Is AVG of exact numbers, for rows that each have the sum of several and their count. */
+    public static final AggregateDefinition AVG_OF_SUMS = defineAggregate()
+            .withParameters(NUMBER, NUMBER)
+            .withResultType(Aggregates::deriveMeanType)
+            .withTraits(FALLIBLE)
+            .buildWithState(NumericStates.SumOfSums::new, NumericStates.Sum::writeAverage);
+
     public static final AggregateDefinition MIN = defineSelection(defineAggregate("MIN"), RowSelector.LEAST);
     public static final AggregateDefinition MAX = defineSelection(defineAggregate("MAX"), RowSelector.GREATEST);
     public static final AggregateDefinition ARG_MIN =

@@ -95,7 +95,7 @@ final class NumericStates {
     }
 
     /** A 192-bit two's-complement sum, so that only the final value can overflow. */
-    static final class IntegerSum extends Sum {
+    static class IntegerSum extends Sum {
         private final int scale;
         private long low;
         private long high;
@@ -147,6 +147,25 @@ final class NumericStates {
 
         private static long getCarry(long left, long right, long sum) {
             return ((left & right) | ((left | right) & ~sum)) >>> 63;
+        }
+    }
+
+    /** The second argument of a row is the number of values in its first. */
+    static final class SumOfSums extends IntegerSum {
+        SumOfSums(StateContext context) {
+            super(context.domains().getFirst().getType().scale());
+        }
+
+        @Override
+        public void addRow(ArgumentRow row) {
+            super.addRow(row);
+            count += row.secondLow - 1;
+        }
+
+        @Override
+        public void removeRow(ArgumentRow row) {
+            super.removeRow(row);
+            count -= row.secondLow - 1;
         }
     }
 

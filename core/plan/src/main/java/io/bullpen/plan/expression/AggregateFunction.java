@@ -16,6 +16,9 @@ public enum AggregateFunction {
     SUM(Aggregates.SUM),
     @Stored("AVG")
     AVG(Aggregates.AVG),
+    /** Takes a sum and the number of its values. Only the planner creates it. */
+    @Stored("AVG_OF_SUMS")
+    AVG_OF_SUMS(Aggregates.AVG_OF_SUMS),
     @Stored("MIN")
     MIN(Aggregates.MIN),
     @Stored("MAX")

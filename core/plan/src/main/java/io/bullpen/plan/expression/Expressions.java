@@ -1,5 +1,6 @@
 package io.bullpen.plan.expression;
 
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.SqlType;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -87,6 +88,29 @@ public final class Expressions {
                 FailureAnalysis.canRaiseError(call)
                         || call.arguments().stream().anyMatch(argument -> canFail(argument, fallibleColumns));
         };
+    }
+
+    /** Returns true if {@code call} adds, subtracts, multiplies, negates or casts decimals, and neither rounds nor fails. */
+    public static boolean isExactArithmetic(Call call) {
+        List<Integer> scales = call.arguments().stream()
+                .map(argument -> argument.type().scale())
+                .toList();
+        int exactScale = call.function() == ScalarFunction.MULTIPLY
+                ? scales.getFirst() + scales.getLast()
+                : scales.stream().reduce(0, Math::max);
+        return List.of(
+                                ScalarFunction.ADD,
+                                ScalarFunction.SUBTRACT,
+                                ScalarFunction.MULTIPLY,
+                                ScalarFunction.NEGATE,
+                                ScalarFunction.CAST)
+                        .contains(call.function())
+                && call.type().kind() == TypeKind.DECIMAL
+                && call.arguments().stream()
+                        .allMatch(argument ->
+                                argument.type().isInteger() || argument.type().kind() == TypeKind.DECIMAL)
+                && call.type().scale() >= exactScale
+                && !canFail(call);
     }
 
     /** Returns {@code expression} as SQL-like text for display. It omits most types, so it is not injective. */

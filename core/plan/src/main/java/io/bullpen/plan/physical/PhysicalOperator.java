@@ -1,5 +1,9 @@
 package io.bullpen.plan.physical;
 
+import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.expression.Literal;
+import io.bullpen.plan.expression.Call;
+import java.util.OptionalLong;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
@@ -299,6 +303,8 @@ public sealed interface PhysicalOperator {
      * @param keys the columns that both inputs supply
      * @param condition for an inner join, only equalities between the inputs that cannot fail
      * @param demands unless it is empty, a result may be omitted if each of these is FALSE or NULL for it
+     * @param rangeCalls unless it is empty, the results of a left row become one row, with these aggregates in place of the right
+     *     columns. Each is COUNT, SUM, MIN or MAX of the right rows for which its second argument is TRUE, and cannot overflow
      */
     record Join(
             List<List<NamedExpression>> inputColumns,
@@ -307,7 +313,8 @@ public sealed interface PhysicalOperator {
             Expression condition,
             boolean outer,
             Routing placement,
-            List<Expression> demands)
+            List<Expression> demands,
+            List<AggregateCall> rangeCalls)
             implements Combining, Stateful {
         public static final ColumnReference LEFT_TIME = new ColumnReference("$left_time", TIME.type());
 
@@ -319,11 +326,32 @@ public sealed interface PhysicalOperator {
 
         @Override
         public Combining withInputColumns(List<List<NamedExpression>> newInputColumns) {
-            return new Join(newInputColumns, keys, range, condition, outer, placement, demands);
+            return new Join(newInputColumns, keys, range, condition, outer, placement, demands, rangeCalls);
         }
 
         public Join withDemands(List<Expression> newDemands) {
-            return new Join(inputColumns, keys, range, condition, outer, placement, newDemands);
+            return new Join(inputColumns, keys, range, condition, outer, placement, newDemands, rangeCalls);
+        }
+
+        public Join withRangeCalls(List<AggregateCall> newCalls) {
+            return new Join(inputColumns, keys, range, condition, outer, placement, demands, newCalls);
+        }
+
+        /** Returns the first time of a right row that can match, or nothing if {@code condition} requires anything else. */
+        public OptionalLong findFirstRightNanos() {
+            long firstNanos = Long.MIN_VALUE;
+            for (Expression conjunct : Expressions.splitConjuncts(condition)) {
+                if (conjunct instanceof Call call
+                        && call.function() == ScalarFunction.GREATER_OR_EQUAL
+                        && call.arguments().getFirst().equals(RIGHT_TIME)
+                        && call.arguments().getLast() instanceof Literal bound
+                        && bound.toValue() instanceof Long timeNanos) {
+                    firstNanos = Math.max(firstNanos, timeNanos);
+                } else if (!conjunct.equals(Literal.of(true, SqlType.BOOLEAN))) {
+                    return OptionalLong.empty();
+                }
+            }
+            return OptionalLong.of(firstNanos);
         }
 
         @Override

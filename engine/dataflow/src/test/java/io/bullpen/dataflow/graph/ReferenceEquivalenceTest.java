@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.planner.Planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.EvaluationError;
@@ -120,6 +123,26 @@ class ReferenceEquivalenceTest {
         GraphWorkload workload =
                 new TradeWorkloads(random).createWorkload(Path.of("src/test/resources/selective-joins.sql"), 800);
         new GraphScenario(workload.withSecondStream(random), random).checkEngineOutput();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void aggregatesTheMatchesOfEachLeftRow(int seed) throws IOException {
+        Random random = new Random(Hashing.mixWord(seed));
+        GraphWorkload workload = new TradeWorkloads(random)
+                .createWorkload(Path.of("src/test/resources/aggregated-joins.sql"), seed == 0 ? 3000 : 600)
+                .withSecondStream(random);
+        GraphScenario scenario = new GraphScenario(workload, random);
+
+        scenario.checkEngineOutput();
+
+        assertThat(scenario.getLifetimes())
+                .extracting(lifetime -> lifetime.query())
+                .filteredOn(query -> Planner.buildPlan(workload.streams(), List.of(query), PlanChoices.NONE).nodes().stream()
+                        .anyMatch(node -> node.operator() instanceof PhysicalOperator.Join join
+                                && join.rangeCalls().isEmpty()))
+                .extracting(StandingQuery::name)
+                .containsOnly("right_groups", "rounded_pairs", "failing_pairs");
     }
 
     /** Each key has enough panes for a sort of its own, or for the clusters of the exchange by symbol. */

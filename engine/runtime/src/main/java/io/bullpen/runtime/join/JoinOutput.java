@@ -43,6 +43,9 @@ final class JoinOutput {
     /** Applies the condition of the plan to the collected pairs. It is null if the condition is TRUE. */
     private final @Nullable ExpressionScope conditionScope;
 
+    /** Is null unless each result stands for all pairs of its left row. */
+    private final @Nullable RangeAggregates aggregates;
+
     private int[] keyIds = {};
     private long[] leftRows = {};
     private long[] rightRows = {};
@@ -66,7 +69,8 @@ final class JoinOutput {
         this.right = right;
         this.downstream = downstream;
         batchLimit = pool.getBatchLimit();
-        if (plan.condition().equals(Literal.of(true, SqlType.BOOLEAN))) {
+        aggregates = plan.rangeCalls().isEmpty() ? null : new RangeAggregates(plan, right, keyTable, pool);
+        if (aggregates != null || plan.condition().equals(Literal.of(true, SqlType.BOOLEAN))) {
             conditionScope = null;
         } else {
             conditionScope = new ExpressionScope(column -> bindColumn((ColumnReference) column), pool);
@@ -75,7 +79,16 @@ final class JoinOutput {
         }
     }
 
+    @Nullable
+    RangeAggregates getAggregates() {
+        return aggregates;
+    }
+
     ColumnReader bindColumn(ColumnReference column) {
+        ColumnReader aggregate = aggregates == null ? null : aggregates.findColumn(column);
+        if (aggregate != null) {
+            return aggregate;
+        }
         int keyIndex = plan.keys().indexOf(column);
         if (keyIndex >= 0) {
             return bindWriter(column, result -> keyTable.get().gatherColumn(keyIndex, keyIds, count, result));
@@ -95,7 +108,7 @@ final class JoinOutput {
         }
         ColumnReference stored = column.equals(Join.RIGHT_TIME) ? PhysicalOperator.TIME : column;
         ColumnReader values = right.getFormat().bindColumn(stored, () -> rightRows, () -> count);
-        return () -> markUnmatchedRows(values.read());
+        return plan.outer() ? () -> markUnmatchedRows(values.read(), rightRows, count) : values;
     }
 
     void addPair(int keyId, long leftRow, long rightRow) {
@@ -167,6 +180,9 @@ final class JoinOutput {
         if (count > 0 && conditionScope != null) {
             conditionScope.acceptBatch(count);
         }
+        if (count > 0 && aggregates != null) {
+            aggregates.computeResults();
+        }
         if (count > 0) {
             downstream.acceptBatch(count);
             count = 0;
@@ -198,9 +214,10 @@ final class JoinOutput {
         };
     }
 
-    private Vector markUnmatchedRows(Vector column) {
-        for (int i = 0; plan.outer() && i < count; i++) {
-            if (rightRows[i] == NO_ROW) {
+    /** Makes {@code column} NULL where the first {@code rowCount} of {@code addresses} are {@link #NO_ROW}. */
+    static Vector markUnmatchedRows(Vector column, long[] addresses, int rowCount) {
+        for (int i = 0; i < rowCount; i++) {
+            if (addresses[i] == NO_ROW) {
                 column.setMark(i, Vector.NULL);
             }
         }
@@ -213,7 +230,7 @@ final class JoinOutput {
         for (int i = 0; i < count; i++) {
             long leftNanos = RowFormat.getTime(leftRows[i]);
             result.getWords()[i] =
-                    plan.outer() ? leftNanos + delayNanos : Math.max(leftNanos, RowFormat.getTime(rightRows[i]));
+                    plan.outer() || aggregates != null ? leftNanos + delayNanos : Math.max(leftNanos, RowFormat.getTime(rightRows[i]));
         }
     }
 
@@ -223,6 +240,6 @@ final class JoinOutput {
             result.getWords()[i] =
                     SaturatingMath.addSaturated(RowFormat.getTime(leftRows[i]), -RowFormat.getTime(rightRows[i]));
         }
-        markUnmatchedRows(result);
+        markUnmatchedRows(result, rightRows, count);
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.join;
 
+import org.jspecify.annotations.Nullable;
 import static io.bullpen.data.SaturatingMath.addSaturated;
 import static io.bullpen.runtime.join.KeyRows.END;
 
@@ -15,6 +16,8 @@ final class KeyJoiner {
     private final JoinInput left;
     private final JoinInput right;
     private final JoinOutput output;
+    private final @Nullable RangeAggregates aggregates;
+    private final long firstRightNanos;
     private final RowMatcher leftMatcher;
     private final RowMatcher rightMatcher;
     private final KeyRows.Cursor leftProbe;
@@ -31,6 +34,8 @@ final class KeyJoiner {
         this.left = left;
         this.right = right;
         this.output = output;
+        aggregates = output.getAggregates();
+        firstRightNanos = plan.findFirstRightNanos().orElse(Long.MIN_VALUE);
         leftMatcher = hasRightProbes() ? RowMatcher.create(demands, 0, left, right) : new RowMatcher(new KeyRows(left));
         rightMatcher = RowMatcher.create(demands, 1, right, left);
         leftProbe = leftMatcher.rows.new Cursor();
@@ -48,7 +53,8 @@ final class KeyJoiner {
     }
 
     long getHeapBytes() {
-        return leftMatcher.getHeapBytes()
+        return (aggregates == null ? 0 : aggregates.getHeapBytes())
+                + leftMatcher.getHeapBytes()
                 + rightMatcher.getHeapBytes()
                 + ((long) sortKeys.elements().length + pairedRows.elements().length) * Long.BYTES;
     }
@@ -85,9 +91,14 @@ final class KeyJoiner {
                         range.asOf() ? addSaturated(timeNanos, range.upperNanos()) : findFirstMatchNanos(timeNanos),
                         addSaturated(endLeftNanos, range.upperNanos()));
                 hasRightRows = true;
+                if (aggregates != null) {
+                    aggregates.beginKey();
+                }
             }
             if (range.asOf()) {
                 addLastMatch(keyId, leftProbe.getAddress(), timeNanos);
+            } else if (aggregates != null) {
+                addRange(keyId, leftProbe.getAddress(), timeNanos, aggregates);
             } else {
                 boolean hasPairs = addPairs(keyId, leftProbe.getAddress(), timeNanos, range.upperNanos());
                 if (outer) {
@@ -181,6 +192,18 @@ final class KeyJoiner {
         output.countPairs(rightMatcher.listMatches(leftRow));
         output.addPairs(keyId, leftRow, rightMatcher.addresses, rightMatcher.count);
         return rightMatcher.count > 0;
+    }
+
+    private void addRange(int keyId, long leftRow, long timeNanos, RangeAggregates target) {
+        if (rightMatcher.advanceInterval(
+                Math.max(findFirstMatchNanos(timeNanos), firstRightNanos), addSaturated(timeNanos, range.upperNanos()))) {
+            output.countPairs(target.addRange(keyId, rightMatcher));
+        } else if (outer) {
+            target.addUnmatchedRange(keyId);
+        } else {
+            return;
+        }
+        output.addPair(keyId, leftRow, JoinOutput.NO_ROW);
     }
 
     private void addLastMatch(int keyId, long leftRow, long timeNanos) {

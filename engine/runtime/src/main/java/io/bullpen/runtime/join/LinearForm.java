@@ -23,7 +23,7 @@ record LinearForm(Map<Expression, BigDecimal> factorsByOperand, BigDecimal const
             return new LinearForm(
                     Map.of(), number instanceof Double real ? new BigDecimal(real) : new BigDecimal(number.toString()));
         }
-        if (expression instanceof Call call && isExact(call)) {
+        if (expression instanceof Call call && Expressions.isExactArithmetic(call)) {
             List<LinearForm> terms = call.arguments().stream()
                     .map(argument -> parse(argument, isOneSided))
                     .toList();
@@ -63,27 +63,5 @@ record LinearForm(Map<Expression, BigDecimal> factorsByOperand, BigDecimal const
 
     private boolean isConstant() {
         return factorsByOperand.isEmpty();
-    }
-
-    private static boolean isExact(Call call) {
-        List<Integer> scales = call.arguments().stream()
-                .map(argument -> argument.type().scale())
-                .toList();
-        int exactScale = call.function() == ScalarFunction.MULTIPLY
-                ? scales.getFirst() + scales.getLast()
-                : scales.stream().reduce(0, Math::max);
-        return List.of(
-                                ScalarFunction.ADD,
-                                ScalarFunction.SUBTRACT,
-                                ScalarFunction.MULTIPLY,
-                                ScalarFunction.NEGATE,
-                                ScalarFunction.CAST)
-                        .contains(call.function())
-                && call.type().kind() == TypeKind.DECIMAL
-                && call.arguments().stream()
-                        .allMatch(argument ->
-                                argument.type().isInteger() || argument.type().kind() == TypeKind.DECIMAL)
-                && call.type().scale() >= exactScale
-                && !Expressions.canFail(call);
     }
 }

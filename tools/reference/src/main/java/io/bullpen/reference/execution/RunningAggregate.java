@@ -57,7 +57,7 @@ interface RunningAggregate {
             case ARG_MIN, ARG_MAX -> new Multiset(call, createOrder(call));
             case FIRST_NON_NULL -> new ValueQueue(new ArrayDeque<>(), Deque::peekFirst);
             case LAST_NON_NULL -> new ValueQueue(new ArrayDeque<>(), Deque::peekLast);
-            case FIRST_VALUE, LAST_VALUE, LAG, LAG_NON_NULL, EMA, RANK, DENSE_RANK ->
+            case FIRST_VALUE, LAST_VALUE, LAG, LAG_NON_NULL, EMA, RANK, DENSE_RANK, AVG_OF_SUMS ->
                 throw new IllegalArgumentException(call.function() + " does not support the removal of values");
         };
     }
