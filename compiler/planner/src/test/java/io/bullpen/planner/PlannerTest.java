@@ -1,10 +1,5 @@
 package io.bullpen.planner;
 
-import io.bullpen.planner.cost.StreamStatistics;
-import io.bullpen.planner.cost.RowSample;
-import io.bullpen.planner.cost.CostModel;
-import org.assertj.core.data.Offset;
-import java.util.function.DoubleUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +12,9 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.planner.cost.CostModel;
+import io.bullpen.planner.cost.RowSample;
+import io.bullpen.planner.cost.StreamStatistics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.DoubleUnaryOperator;
+import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,17 +1,15 @@
 package io.bullpen.planner.cost;
 
-import io.bullpen.plan.expression.Literal;
-import io.bullpen.plan.logical.JoinRange;
-import java.util.stream.IntStream;
-import java.util.Optional;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.logical.JoinRange;
 import io.bullpen.plan.physical.FilledWindows;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -26,6 +24,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Predicts the rows of every node of a plan, and how they are spread over tasks. */
 public final class RowEstimator {
@@ -163,7 +163,11 @@ public final class RowEstimator {
         double leftRows = inputs.getFirst().rowsPerEvent()
                 * (join.demands().isEmpty()
                         ? 1
-                        : Math.min(1, join.demands().stream().mapToDouble(RowEstimator::assumeSelectivity).sum()));
+                        : Math.min(
+                                1,
+                                join.demands().stream()
+                                        .mapToDouble(RowEstimator::assumeSelectivity)
+                                        .sum()));
         JoinRange range = join.range();
         if (range.asOf() || !join.rangeCalls().isEmpty() || range.getRetentionNanos() == 0) {
             return leftRows;
@@ -174,7 +178,8 @@ public final class RowEstimator {
                 .findFirst()
                 .orElseGet(() -> describeKeys(RowSample.NONE, join.keys()))
                 .estimateCollisionProbability();
-        long spanNanos = (long) Math.min((double) range.upperNanos() - (double) range.lowerNanos(), MAX_JOIN_SPAN_NANOS);
+        long spanNanos =
+                (long) Math.min((double) range.upperNanos() - (double) range.lowerNanos(), MAX_JOIN_SPAN_NANOS);
         boolean testsEqualities = !join.outer() && !(join.condition() instanceof Literal);
         double matchCount = inputs.getLast().rowsPerEvent()
                 * countEvents(spanNanos)

@@ -34,7 +34,8 @@ final class RangeAggregation {
     private static final double MAX_RANGE_ROWS = 1 << 28;
 
     /** With a longer interval, a search for the few right rows that pass a filter is cheaper than a pass over all in each step. */
-    private static final long MAX_FILTERED_RETENTION_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final long MAX_FILTERED_RETENTION_NANOS =
+            Duration.ofSeconds(5).toNanos();
 
     private static final Literal ZERO = Literal.of(0L, SqlType.BIGINT);
 
@@ -83,7 +84,8 @@ final class RangeAggregation {
         boolean filtersRightRows = rightConjuncts.stream()
                 .anyMatch(conjunct -> !Expressions.collectColumns(conjunct).equals(Set.of(Join.RIGHT_TIME)));
         if (!keys.stream().allMatch(this::isLeft)
-                || !pipeline.joins().stream().allMatch(lookup -> lookup.keys().stream().allMatch(this::isLeft))
+                || !pipeline.joins().stream()
+                        .allMatch(lookup -> lookup.keys().stream().allMatch(this::isLeft))
                 || !rightConjuncts.stream().allMatch(this::isRight)
                 || (filtersRightRows && join.range().getRetentionNanos() > MAX_FILTERED_RETENTION_NANOS)) {
             return null;
@@ -162,7 +164,8 @@ final class RangeAggregation {
 
     /** Returns the sum of {@code value} over the pairs in which no element of {@code rightOperands} is NULL, or NULL if there is none. */
     private Expression sumValues(Expression value, List<Expression> rightOperands) {
-        SqlType type = SqlType.ofDecimal(SqlType.MAX_DECIMAL_PRECISION, value.type().scale());
+        SqlType type =
+                SqlType.ofDecimal(SqlType.MAX_DECIMAL_PRECISION, value.type().scale());
         if (isLeft(value)) {
             Expression count = countRows(rightOperands);
             Expression product = new Call(ScalarFunction.MULTIPLY, List.of(toDecimal(value), toDecimal(count)), type);
@@ -172,7 +175,8 @@ final class RangeAggregation {
                     type);
         }
         if (isRight(value)) {
-            List<Expression> others = rightOperands.stream().filter(other -> !other.equals(value)).toList();
+            List<Expression> others =
+                    rightOperands.stream().filter(other -> !other.equals(value)).toList();
             return addRangeCall(AggregateFunction.SUM, value, others, type);
         }
         Call call = (Call) value;
@@ -199,15 +203,19 @@ final class RangeAggregation {
             return value;
         }
         if (isRight(value)) {
-            return value.type().kind() == TypeKind.VARCHAR ? null : addRangeCall(function, value, List.of(), value.type());
+            return value.type().kind() == TypeKind.VARCHAR
+                    ? null
+                    : addRangeCall(function, value, List.of(), value.type());
         }
         Call call = (Call) value;
         List<Expression> arguments = new ArrayList<>(call.arguments());
         int index = isLeft(arguments.getFirst()) ? 1 : 0;
-        if (call.function() == ScalarFunction.MULTIPLY || (index == 0 && arguments.size() > 1 && !isLeft(arguments.getLast()))) {
+        if (call.function() == ScalarFunction.MULTIPLY
+                || (index == 0 && arguments.size() > 1 && !isLeft(arguments.getLast()))) {
             return null;
         }
-        boolean descends = call.function() == ScalarFunction.NEGATE || (call.function() == ScalarFunction.SUBTRACT && index == 1);
+        boolean descends =
+                call.function() == ScalarFunction.NEGATE || (call.function() == ScalarFunction.SUBTRACT && index == 1);
         AggregateFunction opposite = function == AggregateFunction.MIN ? AggregateFunction.MAX : AggregateFunction.MIN;
         Expression extreme = findExtreme(arguments.get(index), descends ? opposite : function);
         if (extreme == null) {

@@ -1,7 +1,7 @@
 package io.bullpen.plan.expression;
 
-import io.bullpen.data.TypeKind;
 import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;

@@ -1,14 +1,14 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.plan.physical.PlanChoices;
-import io.bullpen.planner.Planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.Hashing;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.planner.Planner;
 import io.bullpen.reference.ReferenceExecutor;
 import io.bullpen.sql.binder.QueryTranslator;
 import java.io.IOException;
@@ -138,9 +138,10 @@ class ReferenceEquivalenceTest {
 
         assertThat(scenario.getLifetimes())
                 .extracting(lifetime -> lifetime.query())
-                .filteredOn(query -> Planner.buildPlan(workload.streams(), List.of(query), PlanChoices.NONE).nodes().stream()
-                        .anyMatch(node -> node.operator() instanceof PhysicalOperator.Join join
-                                && join.rangeCalls().isEmpty()))
+                .filteredOn(query ->
+                        Planner.buildPlan(workload.streams(), List.of(query), PlanChoices.NONE).nodes().stream()
+                                .anyMatch(node -> node.operator() instanceof PhysicalOperator.Join join
+                                        && join.rangeCalls().isEmpty()))
                 .extracting(StandingQuery::name)
                 .containsOnly("right_groups", "rounded_pairs", "failing_pairs");
     }

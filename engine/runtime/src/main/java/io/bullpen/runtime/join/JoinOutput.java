@@ -229,8 +229,9 @@ final class JoinOutput {
         long delayNanos = plan.range().getDelayNanos();
         for (int i = 0; i < count; i++) {
             long leftNanos = RowFormat.getTime(leftRows[i]);
-            result.getWords()[i] =
-                    plan.outer() || aggregates != null ? leftNanos + delayNanos : Math.max(leftNanos, RowFormat.getTime(rightRows[i]));
+            result.getWords()[i] = plan.outer() || aggregates != null
+                    ? leftNanos + delayNanos
+                    : Math.max(leftNanos, RowFormat.getTime(rightRows[i]));
         }
     }
 

@@ -1,6 +1,5 @@
 package io.bullpen.runtime.join;
 
-import org.jspecify.annotations.Nullable;
 import static io.bullpen.data.SaturatingMath.addSaturated;
 import static io.bullpen.runtime.join.KeyRows.END;
 
@@ -8,6 +7,7 @@ import io.bullpen.plan.logical.JoinRange;
 import io.bullpen.plan.physical.PhysicalOperator.Join;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Emits the results that one key has in an interval of time, in their order. */
 final class KeyJoiner {
@@ -196,7 +196,8 @@ final class KeyJoiner {
 
     private void addRange(int keyId, long leftRow, long timeNanos, RangeAggregates target) {
         if (rightMatcher.advanceInterval(
-                Math.max(findFirstMatchNanos(timeNanos), firstRightNanos), addSaturated(timeNanos, range.upperNanos()))) {
+                Math.max(findFirstMatchNanos(timeNanos), firstRightNanos),
+                addSaturated(timeNanos, range.upperNanos()))) {
             output.countPairs(target.addRange(keyId, rightMatcher));
         } else if (outer) {
             target.addUnmatchedRange(keyId);

@@ -1,6 +1,5 @@
 package io.bullpen.runtime.join;
 
-import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;

@@ -191,7 +191,8 @@ abstract class RangeAccumulator {
             words = LongArrays.grow(words, rows.length);
             for (int row = start; row < end; row++) {
                 if (isIncluded(source, conditions, row)) {
-                    long word = (isDouble ? VectorRows.toOrderedWord(source.getWords()[row]) : source.getWords()[row]) ^ inversion;
+                    long word = (isDouble ? VectorRows.toOrderedWord(source.getWords()[row]) : source.getWords()[row])
+                            ^ inversion;
                     long highWord = source.getHighWord(row) ^ inversion;
                     while (tail > head && !exceeds(tail - 1, highWord, word)) {
                         tail--;

@@ -58,8 +58,8 @@ final class RangeAggregates {
         for (AggregateCall call : plan.rangeCalls()) {
             accumulators.add(RangeAccumulator.create(call, scope));
         }
-        scope.addConsumer(count -> accumulators.forEach(
-                accumulator -> accumulator.addSlice(sliceStart, count, starts, ends, rangeCount)));
+        scope.addConsumer(count ->
+                accumulators.forEach(accumulator -> accumulator.addSlice(sliceStart, count, starts, ends, rangeCount)));
     }
 
     /** Returns null unless {@code column} is the result of a call. */
@@ -74,7 +74,9 @@ final class RangeAggregates {
 
     long getHeapBytes() {
         return (long) addresses.length * (Long.BYTES + Integer.BYTES)
-                + accumulators.stream().mapToLong(RangeAccumulator::getHeapBytes).sum();
+                + accumulators.stream()
+                        .mapToLong(RangeAccumulator::getHeapBytes)
+                        .sum();
     }
 
     /** Precedes the ranges of newly loaded rows. */
@@ -89,7 +91,9 @@ final class RangeAggregates {
         int newCount = end - Math.max(first, nextIndex);
         reserveRows(keyId, newCount);
         KeyRows rows = matcher.rows;
-        for (int chunk = matcher.end.getChunk(), index = end - 1, row = rowCount - 1; index >= end - newCount; chunk--) {
+        for (int chunk = matcher.end.getChunk(), index = end - 1, row = rowCount - 1;
+                index >= end - newCount;
+                chunk--) {
             for (int chunkStart = Math.max(rows.getStart(chunk), end - newCount); index >= chunkStart; index--) {
                 addresses[row--] = rows.getAddress(chunk, index);
             }
