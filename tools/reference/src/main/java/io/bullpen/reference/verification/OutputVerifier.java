@@ -93,6 +93,7 @@ public final class OutputVerifier {
     VerificationReport runVerification(LiveFeed feed) {
         VerificationReport report = compareWithRetries(feed);
         if (options.sample() == null
+                || !feed.equals(LiveFeed.ENDED)
                 || !report.differences().isEmpty()
                 || report.rowCount() >= VerificationOptions.Sample.MIN_ROW_COUNT) {
             return report;
