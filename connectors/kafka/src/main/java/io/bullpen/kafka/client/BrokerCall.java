@@ -16,10 +16,17 @@ public final class BrokerCall {
 
     private final Node broker;
     private final AbstractRequest.Builder<?> request;
+    private final int connectionIndex;
     private @Nullable AbstractResponse response;
     private @Nullable RuntimeException failure;
 
     public BrokerCall(Node broker, AbstractRequest.Builder<?> request) {
+        this(broker, request, 0);
+    }
+
+    /** Calls with different values of {@code connectionIndex} have separate connections, and so no order. */
+    public BrokerCall(Node broker, AbstractRequest.Builder<?> request, int connectionIndex) {
+        this.connectionIndex = connectionIndex;
         this.broker = broker;
         this.request = request;
     }
@@ -34,6 +41,10 @@ public final class BrokerCall {
 
     Node getBroker() {
         return broker;
+    }
+
+    int getConnectionIndex() {
+        return connectionIndex;
     }
 
     String getAddress() {

@@ -96,7 +96,7 @@ public final class BrokerClient implements AutoCloseable {
                 /* metadataClusterCheckEnable= */ false);
     }
 
-    /** Sends {@code calls}, pipelined and in order for each broker, and returns when each has an outcome. */
+    /** Sends {@code calls}, pipelined and in order for each connection, and returns when each has an outcome. */
     public void executeCalls(List<BrokerCall> calls) {
         Map<Node, Deque<BrokerCall>> unsentCalls = new LinkedHashMap<>();
         for (BrokerCall call : calls) {
@@ -243,7 +243,7 @@ public final class BrokerClient implements AutoCloseable {
     private Node findConnection(BrokerCall call) {
         int nextId = connectionsByAddress.size();
         return connectionsByAddress.computeIfAbsent(
-                call.getAddress() + (call.getRequest().apiKey() == ApiKeys.PRODUCE ? "/produce" : ""),
+                call.getAddress() + (call.getRequest().apiKey() == ApiKeys.PRODUCE ? "/produce" : "") + "/" + call.getConnectionIndex(),
                 _ -> new Node(nextId, call.getBroker().host(), call.getBroker().port()));
     }
 

@@ -20,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
@@ -45,6 +47,13 @@ public final class BatchSender {
     private static final int MAX_BATCHES_IN_FLIGHT = 5;
 
     private static final int MAX_REQUEST_BYTES = 4 << 20;
+    /** A broker serves the requests of one connection one at a time, replication included, and has this many threads by default. */
+    private static final int MAX_CONNECTIONS_PER_BROKER = 8;
+    /** A broker gets another connection for this much work. */
+    private static final int MIN_CONNECTION_BYTES = 512 << 10;
+    /** An append costs a broker as much as this many bytes of a batch do. */
+    private static final int APPEND_BYTES = 2 << 10;
+
     private static final short ALL_REPLICAS = -1;
 
     private final BrokerSession session;
@@ -57,10 +66,12 @@ public final class BatchSender {
     /** A request holds at most one batch of each partition. */
     private static final class Request {
         final Node broker;
+        final int connectionIndex;
         final List<Delivery> deliveries = new ArrayList<>();
         int byteCount;
 
-        Request(Node broker) {
+        Request(Node broker, int connectionIndex) {
+            this.connectionIndex = connectionIndex;
             this.broker = broker;
         }
     }
@@ -113,21 +124,34 @@ public final class BatchSender {
     }
 
     private List<Request> planRequests(Map<LogPartition, Deque<OutgoingBatch>> pending) {
-        session.getMetadata().loadLeaders(pending.keySet());
-        Map<Node, List<Request>> requestsByBroker = new LinkedHashMap<>();
-        pending.forEach((partition, batches) -> {
-            PartitionLeader leader = session.getMetadata().getLeader(partition);
-            planPartition(
-                    partition,
-                    batches,
-                    leader,
-                    requestsByBroker.computeIfAbsent(leader.broker(), _ -> new ArrayList<>()));
-        });
-        return requestsByBroker.values().stream().flatMap(List::stream).toList();
+        List<Request> all = new ArrayList<>();
+        for (List<LogPartition> partitions : session.getMetadata().groupByLeader(pending.keySet()).values()) {
+            long[] weights = partitions.stream()
+                    .mapToLong(partition -> APPEND_BYTES
+                            + Objects.requireNonNull(pending.get(partition)).stream().mapToLong(batch -> batch.buffer().limit()).sum())
+                    .toArray();
+            long totalWeight = LongStream.of(weights).sum();
+            int connectionCount = Math.clamp(totalWeight / MIN_CONNECTION_BYTES, 1, MAX_CONNECTIONS_PER_BROKER);
+            Map<Integer, List<Request>> requestsByConnection = new TreeMap<>();
+            long precedingWeight = 0;
+            for (int index = 0; index < weights.length; index++) {
+                int connection = (int) (precedingWeight * connectionCount / totalWeight);
+                precedingWeight += weights[index];
+                LogPartition partition = partitions.get(index);
+                planPartition(
+                        partition,
+                        Objects.requireNonNull(pending.get(partition)),
+                        connection,
+                        requestsByConnection.computeIfAbsent(connection, _ -> new ArrayList<>()));
+            }
+            requestsByConnection.values().forEach(all::addAll);
+        }
+        return all;
     }
 
     private void planPartition(
-            LogPartition partition, Deque<OutgoingBatch> batches, PartitionLeader leader, List<Request> requests) {
+            LogPartition partition, Deque<OutgoingBatch> batches, int connectionIndex, List<Request> requests) {
+        PartitionLeader leader = session.getMetadata().getLeader(partition);
         // A broker that does not know the producer may accept any sequence number. If it refused the first batch and
         // accepted the second, they would be reordered, so the first one travels alone.
         int batchCount = nextSequences.containsKey(partition) ? Math.min(batches.size(), MAX_BATCHES_IN_FLIGHT) : 1;
@@ -135,7 +159,7 @@ public final class BatchSender {
         Iterator<OutgoingBatch> iterator = batches.iterator();
         for (int index = 0; batchCount > 0; index++) {
             if (index == requests.size()) {
-                requests.add(new Request(leader.broker()));
+                requests.add(new Request(leader.broker(), connectionIndex));
             }
             Request request = requests.get(index);
             if (request.byteCount < MAX_REQUEST_BYTES) {
@@ -166,7 +190,7 @@ public final class BatchSender {
                             .setIndex(delivery.partition().index())
                             .setRecords(delivery.batch().sealRecords(producer, delivery.sequence())));
         }
-        return new BrokerCall(request.broker, ProduceRequest.builder(data, producer.legacyProtocol()));
+        return new BrokerCall(request.broker, ProduceRequest.builder(data, producer.legacyProtocol()), request.connectionIndex);
     }
 
     private static PartitionProduceResponse findResponse(BrokerCall call, Delivery delivery) {
