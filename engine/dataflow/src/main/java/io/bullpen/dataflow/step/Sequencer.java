@@ -4,35 +4,25 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.QueryEntry;
-import io.bullpen.catalog.ReferenceEntry;
-import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Position;
-import io.bullpen.dataflow.checkpoint.CheckpointSchedule;
 import io.bullpen.dataflow.checkpoint.CheckpointTimer;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.dataflow.sink.CommitSchedule;
 import io.bullpen.environment.Scope;
 import io.bullpen.plan.logical.TimeRequirements;
-import io.bullpen.plan.physical.PlanChoices;
-import io.bullpen.plan.physical.StandingQuery;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Divides event order into steps for all tasks of a generation. A step ends no later than every reader's limit, the
  * next recorded cut, and the next position that an earlier generation committed.
- *
- * <p>In a standby, it also ends a step wherever the active generation may have committed, and never passes that
- * generation's last step. So a cut that is recorded under a hold of the active sequencer is above the standby too.
  */
 public final class Sequencer {
     /** The steps that may be in progress at once. More of them hide stragglers, and cost memory. */
@@ -43,53 +33,30 @@ public final class Sequencer {
 
     private final Scope scope;
     private final DataflowEntry dataflow;
-    private final TaskSettings settings;
     private final Consumer<TaskMessage.StepStart> announcer;
     private final int intervalMillis;
-    private final CheckpointTimer checkpoints;
-
+    private final CutSchedule cuts;
+    private final CheckpointTrigger checkpoints;
     private final NavigableSet<Position> committedPositions = new TreeSet<>();
     private final RowBudget rowBudget;
     private final SpanBudget spanBudget;
-    private NavigableSet<Long> cutTimes = new TreeSet<>();
+
+    private SequencerRole role;
+    private long catalogVersion;
+    private long heldVersion = -1;
     private boolean requiresWholeTimestamps;
-    private CheckpointSchedule checkpointSchedule = new CheckpointSchedule(List.of());
-    private Catalog catalog = Catalog.EMPTY;
+    private TaskMessage.@Nullable Progress progress;
 
-    /** The position of a pending merge, which no step passes. */
-    private Position stop = Position.atTime(Long.MAX_VALUE);
-
+    private long lastStep;
+    private Position lastEnd;
     /** True if the plan at {@code lastEnd} has changed since the step that ended there was announced. */
     private boolean planOutdated;
-
-    private List<ReferenceEntry> joinedTables = List.of();
-
     /** True if partial aggregates may remain from before {@code lastEnd}, because the step that ended there was no cut. */
     private boolean hasOpenPanes;
 
-    private Set<Long> suspensionTimes = Set.of();
-
-    /** True while the tasks hold the state of a suspended query, which the next checkpoint stores. */
-    private boolean holdsSuspendedState;
-
-    private boolean checkpointRequested;
-    private long heldVersion = -1;
-    private long lastStep;
-    private Position lastEnd;
     private long nextStepMillis;
-
     /** True if the next step has had to wait for rows. It is then not behind, even if they fill the row budget. */
     private boolean waitedForRows;
-
-    private TaskMessage.@Nullable Progress progress;
-    /** The active generation's committed position and later step ends, or null if this generation is the active one. */
-    private @Nullable NavigableSet<Position> followedEnds;
-
-    /**
-     * Identifies a plan and the state that is saved on entering it.
-     * A merge can add a query that is suspended there, and so changes {@code savedQueryIds} alone.
-     */
-    private record PlanVersion(List<Integer> queryIds, List<Integer> savedQueryIds, PlanChoices choices) {}
 
     /**
      * Continues from the recovery of the generation of {@code dataflow}, which is a standby unless it is active.
@@ -103,18 +70,18 @@ public final class Sequencer {
             TaskSettings settings,
             int intervalMillis,
             LongSupplier busyMillis,
-            CheckpointTimer checkpoints,
+            CheckpointTimer timer,
             Consumer<TaskMessage.StepStart> announcer) {
         this.scope = scope;
         this.dataflow = dataflow;
-        this.settings = settings;
         this.announcer = announcer;
-        this.checkpoints = checkpoints;
+        cuts = new CutSchedule(dataflow.id());
+        checkpoints = new CheckpointTrigger(dataflow, settings.checkpointIntervalMillis(), timer, cuts);
         this.intervalMillis = intervalMillis;
         rowBudget = new RowBudget(settings, () -> scope.getElapsedMillis() - busyMillis.getAsLong());
         spanBudget = new SpanBudget(settings.maxStepBytes());
         Generation generation = Objects.requireNonNull(dataflow.generation());
-        followedEnds = generation.active() ? null : new TreeSet<>();
+        role = generation.active() ? new SequencerRole.Active() : new SequencerRole.Following(new TreeSet<>());
         Generation.Recovery recovery = generation.recovery();
         lastEnd = recovery.checkpoint().position();
         nextStepMillis = scope.getElapsedMillis();
@@ -127,28 +94,18 @@ public final class Sequencer {
         scope.schedulePeriodically(intervalMillis, this::tryStartStep);
     }
 
-    public void onCatalog(Catalog newCatalog) {
-        planOutdated |= lastStep > 0 && !computePlanVersion(newCatalog).equals(computePlanVersion(catalog));
-        catalog = newCatalog;
-        stop = Position.atTime(catalog.findStopNanos(dataflow.id()));
-        catalog.listQueries(dataflow.id())
-                .forEach(entry -> catalog.findFailure(entry.topic())
-                        .ifPresent(failure -> committedPositions.addAll(failure.listBoundaries(entry))));
-        cutTimes = catalog.listCutTimes(dataflow.id());
-        joinedTables = catalog.listJoinedTables(catalog.listQueries(dataflow.id()).stream()
-                .map(QueryEntry::query)
-                .toList());
-        suspensionTimes = catalog.listQueries(dataflow.id()).stream()
-                .filter(entry -> entry.transfer().savedAtEnd())
-                .map(QueryEntry::endNanos)
-                .collect(Collectors.toSet());
-        TimeRequirements requirements = TimeRequirements.combine(catalog.listQueries(dataflow.id()).stream()
-                .map(entry -> entry.query().plan().getTimeRequirements())
-                .toList());
-        checkpointSchedule = CheckpointSchedule.forWindows(requirements.windows());
+    public void onCatalog(Catalog catalog) {
+        planOutdated |= lastStep > 0 && cuts.hasOtherPlanAt(lastEnd, catalog);
+        catalogVersion = catalog.version();
+        cuts.onCatalog(catalog);
+        List<QueryEntry> entries = catalog.listQueries(dataflow.id());
+        entries.forEach(entry -> catalog.findFailure(entry.topic())
+                .ifPresent(failure -> committedPositions.addAll(failure.listBoundaries(entry))));
+        TimeRequirements requirements = TimeRequirements.combine(
+                entries.stream().map(entry -> entry.query().plan().getTimeRequirements()).toList());
+        checkpoints.onCatalog(catalog, requirements);
         spanBudget.setEnabled(requirements.multipliesRows());
-        requiresWholeTimestamps =
-                requirements.requiresWholeTimestamps() || dataflow.listTables().size() > 1;
+        requiresWholeTimestamps = requirements.requiresWholeTimestamps() || dataflow.listTables().size() > 1;
         tryStartStep();
     }
 
@@ -167,66 +124,63 @@ public final class Sequencer {
     }
 
     public void requestCheckpoint() {
-        checkpointRequested = true;
+        checkpoints.requestCheckpoint();
     }
 
     /** Lets a standby advance to the last of {@code steps}, once it has the catalog version that they assume. */
     public void followSteps(TaskMessage.ActiveSteps steps) {
         heldVersion = Math.max(heldVersion, steps.catalogVersion() - 1);
-        followedEnds = new TreeSet<>(steps.stepEnds());
-        followedEnds.add(steps.committed());
+        NavigableSet<Position> ends = new TreeSet<>(steps.stepEnds());
+        ends.add(steps.committed());
+        role = new SequencerRole.Following(ends);
         tryStartStep();
     }
 
     /** Lets a standby choose its own steps, from the next catalog on. */
     public void takeOver(Generation.Recovery recovery) {
-        followedEnds = null;
+        role = new SequencerRole.Active();
         committedPositions.addAll(recovery.outputs().positions());
         checkpoints.restartAt(recovery.checkpoint().position());
     }
 
-    private PlanVersion computePlanVersion(Catalog source) {
-        List<StandingQuery> queries = source.listRunningQueries(dataflow.id(), lastEnd.timeNanos());
-        return new PlanVersion(
-                queries.stream().map(StandingQuery::id).toList(),
-                source.listAssignedQueries(dataflow.id(), lastEnd.timeNanos()).stream()
-                        .filter(entry -> entry.isSavedAt(lastEnd.timeNanos()))
-                        .map(entry -> entry.query().id())
-                        .toList(),
-                source.getPlan(dataflow.id()).getChoices(lastEnd.timeNanos()));
-    }
-
     private void tryStartStep() {
-        if (catalog.version() <= heldVersion
-                || (followedEnds != null && followedEnds.higher(lastEnd) == null)
+        if (catalogVersion <= heldVersion
                 || progress == null
-                || (followedEnds == null && progress.standby())
                 || progress.announcedStep() < lastStep
-                || progress.creditedStep() + STEP_CREDITS <= lastStep) {
+                || progress.creditedStep() + STEP_CREDITS <= lastStep
+                || !roleAllowsStep(progress)) {
             return;
         }
+        boolean active = role instanceof SequencerRole.Active;
         Position limit = progress.limit();
         boolean backlogged = progress.backlogged();
         waitedForRows |= !backlogged && progress.creditedStep() + 1 >= lastStep;
-        if (planOutdated || !Position.min(limit, stop).isAbove(lastEnd)) {
-            if (planOutdated || isCheckpointDue(lastEnd)) {
+        if (planOutdated || !Position.min(limit, cuts.getStop()).isAbove(lastEnd)) {
+            if (planOutdated || (active && checkpoints.isDue(lastEnd, lastEnd))) {
                 startStep(lastEnd, false);
             }
             return;
         }
-        if (hasOpenPanes && changesTableAt(lastEnd)) {
-            // A join can follow a pane, whose rows must get the old version. One empty step serves all changes at this
-            // time.
+        if (hasOpenPanes && cuts.changesTableAt(lastEnd)) {
+            // A join can follow a pane, whose rows must get the old version.
+            // One empty step serves all changes at this time.
             announceStep(lastEnd, false);
             return;
         }
         Position boundary = findNextBoundary(progress.firstRowNanos());
         if (limit.isAbove(boundary)) {
             startStep(boundary, false);
-        } else if (backlogged || (followedEnds == null ? isStepDue(limit) : limit.equals(boundary))) {
+        } else if (backlogged || (active ? isStepDue(limit) : limit.equals(boundary))) {
             // Rounding up could pass a position that was committed inside a timestamp before a RANGE frame existed.
             startStep(Position.min(alignToTimestamp(limit), boundary), backlogged);
         }
+    }
+
+    private boolean roleAllowsStep(TaskMessage.Progress combined) {
+        return switch (role) {
+            case SequencerRole.Active _ -> !combined.standby();
+            case SequencerRole.Following(NavigableSet<Position> ends) -> ends.higher(lastEnd) != null;
+        };
     }
 
     private boolean isStepDue(Position limit) {
@@ -234,13 +188,9 @@ public final class Sequencer {
     }
 
     private Position findNextBoundary(long firstRowNanos) {
-        Position cut = Position.atTime(joinedTables.stream()
-                .mapToLong(table -> table.findNextChangeNanos(lastEnd.timeNanos()))
-                .reduce(Objects.requireNonNullElse(cutTimes.higher(lastEnd.timeNanos()), Long.MAX_VALUE), Math::min));
-        // A merge is a cut of the primary alone. If its source passed it, both would commit the rows above it.
-        Position boundary = Position.min(Position.min(cut, stop), spanBudget.findLatestEnd(lastEnd, firstRowNanos));
-        if (followedEnds != null) {
-            boundary = Position.min(boundary, Objects.requireNonNull(followedEnds.higher(lastEnd)));
+        Position boundary = Position.min(cuts.findNextCut(lastEnd), spanBudget.findLatestEnd(lastEnd, firstRowNanos));
+        if (role instanceof SequencerRole.Following(NavigableSet<Position> ends)) {
+            boundary = Position.min(boundary, Objects.requireNonNull(ends.higher(lastEnd)));
         }
         return Position.min(boundary, Objects.requireNonNullElse(committedPositions.higher(lastEnd), boundary));
     }
@@ -254,44 +204,6 @@ public final class Sequencer {
         return requiresWholeTimestamps ? Position.atTime(limit.timeNanos() + 1) : limit;
     }
 
-    /**
-     * A pending merge and a suspension need a checkpoint at once. None is inside a timestamp, because a failed query ends at a whole
-     * one, and keeps its state only if the last checkpoint is there.
-     */
-    private boolean isCheckpointDue(Position end) {
-        if (followedEnds != null || end.roundUpToTime() > end.timeNanos()) {
-            return false;
-        }
-        if (holdsSuspendedState || (end.equals(stop) && !dataflow.primary())) {
-            return checkpoints.isDue(end, 0);
-        }
-        return checkpoints.isDue(
-                end, checkpointSchedule.adjustInterval(getCheckpointIntervalMillis(end), lastEnd, end));
-    }
-
-    /** A cut since the last checkpoint limits the interval, because statements wait for dropped queries to be removed. */
-    private long getCheckpointIntervalMillis(Position end) {
-        long defaultMillis = settings.checkpointIntervalMillis();
-        long intervalMillis = catalog.listStreams(dataflow).stream()
-                .map(StreamEntry::timing)
-                .mapToLong(timing -> timing.checkpointIntervalNanos() == null
-                        ? Math.max(defaultMillis, checkpoints.getAffordableIntervalMillis())
-                        : TimeUnit.NANOSECONDS.toMillis(timing.checkpointIntervalNanos()))
-                .min()
-                .orElseThrow();
-        Long lastCutNanos = cutTimes.floor(end.timeNanos());
-        boolean passedCut =
-                lastCutNanos != null && lastCutNanos > checkpoints.getPosition().timeNanos();
-        return passedCut || checkpointRequested ? Math.min(intervalMillis, defaultMillis) : intervalMillis;
-    }
-
-    private boolean changesTableAt(Position position) {
-        long timeNanos = position.timeNanos();
-        return timeNanos > Long.MIN_VALUE
-                && position.roundUpToTime() == timeNanos
-                && joinedTables.stream().anyMatch(table -> table.findLastChangeNanos(timeNanos) == timeNanos);
-    }
-
     private void startStep(Position end, boolean full) {
         announceStep(end, full);
         int delayMillis = computeDelayMillis(end);
@@ -301,17 +213,11 @@ public final class Sequencer {
 
     private void announceStep(Position end, boolean full) {
         // While a table changes between all steps, each is a cut in advance, and none needs an empty successor.
-        boolean tableChange = changesTableAt(end) || changesTableAt(lastEnd);
-        boolean planChange =
-                planOutdated || (end.timeNanos() > lastEnd.timeNanos() && cutTimes.contains(end.timeNanos()));
+        boolean tableChange = cuts.changesTableAt(end) || cuts.changesTableAt(lastEnd);
+        boolean planChange = planOutdated || cuts.changesPlanWithin(lastEnd, end);
         planOutdated = false;
-        holdsSuspendedState |= end.isAbove(lastEnd) && suspensionTimes.contains(lastEnd.timeNanos());
-        boolean checkpoint = isCheckpointDue(end);
-        if (checkpoint) {
-            checkpoints.openCheckpoint(end);
-            holdsSuspendedState = false;
-            checkpointRequested = false;
-        }
+        checkpoints.onStep(lastEnd, end);
+        boolean checkpoint = role instanceof SequencerRole.Active && checkpoints.tryOpenCheckpoint(lastEnd, end);
         lastStep++;
         spanBudget.startStep(
                 lastStep, lastEnd, end, Objects.requireNonNull(progress).firstRowNanos());
@@ -321,7 +227,7 @@ public final class Sequencer {
         announcer.accept(new TaskMessage.StepStart(
                 lastStep,
                 end,
-                catalog.version(),
+                catalogVersion,
                 checkpoint,
                 planChange,
                 tableChange,

@@ -8,6 +8,7 @@ import io.bullpen.environment.Scheduler;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -39,6 +40,11 @@ final class Member {
         this.heartbeat = heartbeat;
         detector = new FailureDetector(clock, timeouts);
         speed = new WorkerSpeed(clock);
+    }
+
+    /** Returns the one of {@code membersById} whose latest process is {@code worker}. */
+    static Optional<Member> findProcess(Map<String, Member> membersById, NodeMessage.WorkerIdentity worker) {
+        return Optional.ofNullable(membersById.get(worker.id())).filter(member -> member.getIdentity().equals(worker));
     }
 
     NodeMessage.Heartbeat getHeartbeat() {

@@ -46,7 +46,7 @@ public final class Membership {
     }
 
     public void onHeartbeat(NodeMessage.Heartbeat heartbeat, long catalogVersion, boolean leaderConnectedToLog) {
-        boolean joined = findMember(heartbeat.worker()).isEmpty();
+        boolean joined = Member.findProcess(members, heartbeat.worker()).isEmpty();
         Member member = members.computeIfAbsent(heartbeat.worker().id(), _ -> new Member(clock, timeouts, heartbeat));
         if (!member.tryAcceptHeartbeat(heartbeat, catalogVersion, leaderConnectedToLog)) {
             return;
@@ -66,43 +66,15 @@ public final class Membership {
                 .map(owner -> new NodeMessage.DuplicateId(worker, owner.getAddress()));
     }
 
-    /** Probes each worker that sends heartbeats, and its failed links. A worker fails if it answers no probe. */
-    public void probeWorkers(BiConsumer<String, NodeMessage> sender) {
-        boolean benchmarks = speeds.needsBenchmarks();
-        for (Member member : members.values()) {
-            member.unlinkedPeers.removeIf(peer -> peer.getDetector().hasFailed());
-            if (!member.getDetector().isSilent()) {
-                member.getDetector().onProbe();
-                sender.accept(
-                        member.getAddress(),
-                        new NodeMessage.Probe(clock.getElapsedMillis(), clock.getEpochMillis(), benchmarks));
-                member.unlinkedPeers.forEach(peer -> sender.accept(
-                        member.getAddress(),
-                        new NodeMessage.LinkProbe(member.getAddress(), peer.getAddress(), /* returning= */ false)));
-            }
-        }
-    }
-
-    public void onProbeReply(NodeMessage.ProbeReply reply, BiConsumer<String, NodeMessage> sender) {
-        findMember(reply.worker()).ifPresent(member -> {
-            member.getDetector().onProbeReply();
-            if (member.getSpeed().addRoundTrip(clock.getElapsedMillis() - reply.probeMillis())) {
-                sender.accept(
-                        member.getAddress(),
-                        new NodeMessage.Probe(
-                                clock.getElapsedMillis(), clock.getEpochMillis(), /* benchmark= */ false));
-            }
-        });
-    }
-
-    public void onLinkProbe(NodeMessage.LinkProbe probe) {
-        streamMembersAt(probe.address())
-                .forEach(member ->
-                        member.unlinkedPeers.removeIf(peer -> peer.getAddress().equals(probe.peerAddress())));
+    /** {@code sender} takes the address of a worker and a message. */
+    public WorkerProber createProber(BiConsumer<String, NodeMessage> sender) {
+        return new WorkerProber(clock, members, speeds, sender);
     }
 
     public void onLinkFailure(String address) {
-        streamMembersAt(address).forEach(member -> member.getDetector().onLinkFailure());
+        members.values().stream()
+                .filter(member -> member.getAddress().equals(address))
+                .forEach(member -> member.getDetector().onLinkFailure());
     }
 
     /** Judges the speed of each worker by its heartbeats since the previous call. */
@@ -237,17 +209,8 @@ public final class Membership {
         return clock.getElapsedMillis() - startMillis < 2 * FailureTimeouts.MIN_HEARTBEAT_TIMEOUT_MILLIS;
     }
 
-    private Optional<Member> findMember(NodeMessage.WorkerIdentity worker) {
-        return Optional.ofNullable(members.get(worker.id()))
-                .filter(member -> member.getIdentity().equals(worker));
-    }
-
     private boolean testMember(Generation.TaskSlot slot, Predicate<Member> condition) {
         Member member = members.get(slot.workerId());
         return member != null && condition.test(member);
-    }
-
-    private Stream<Member> streamMembersAt(String address) {
-        return members.values().stream().filter(member -> member.getAddress().equals(address));
     }
 }
