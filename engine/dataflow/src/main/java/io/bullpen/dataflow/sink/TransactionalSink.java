@@ -167,12 +167,12 @@ public final class TransactionalSink implements TaskSink {
     }
 
     /**
-     * The commit in flight does not count: a large one would stop all tasks, and this writer,
+     * The first {@code maxPendingBytes} of the commit in flight do not count. Otherwise it would stop all tasks, and this writer,
      * which is the bottleneck, would then wait for its next rows.
      */
     @Override
     public boolean isFull() {
-        return next.byteCount > maxPendingBytes;
+        return next.byteCount > maxPendingBytes || getUncommittedBytes() > 2 * maxPendingBytes;
     }
 
     public long getUncommittedBytes() {

@@ -95,7 +95,8 @@ final class RunningTask {
                 host.getWorkQueue(task.id()),
                 outputWriters,
                 start,
-                2 * maxStepBytes,
+                // A step and a little more. With many shards, two steps would make one writer's commits take seconds.
+                maxStepBytes + settings.maxStepBytes(),
                 new CommitSchedule(settings.latencyTargetMillis(), stepIntervalMillis),
                 new TransactionalSink.Owner() {
                     @Override
