@@ -36,6 +36,8 @@ final class WorkerSpeed {
     private static final int MAX_LOSS_MILLIS = 450;
 
     private static final int SLOW_DEGRADED_MILLIS = 2000;
+    /** Time in which a worker loses more than this part counts twice, because results fall behind almost as during a pause. */
+    private static final double SEVERE_LOSS = 0.7;
 
     /** Limits what one sample adds, so that a single pause of any length does not make a worker slow. */
     private static final int MAX_DEGRADED_MILLIS_PER_SAMPLE = 500;
@@ -140,7 +142,7 @@ final class WorkerSpeed {
         lossMillis = Math.clamp(lossMillis + (loss - TOLERATED_LOSS) * elapsedMillis, 0, MAX_LOSS_MILLIS);
         boolean delaying = hasSlowLink() || (isDegraded() && loss > TOLERATED_LOSS);
         degradedMillis = delaying
-                ? degradedMillis + Math.min(elapsedMillis, MAX_DEGRADED_MILLIS_PER_SAMPLE)
+                ? degradedMillis + Math.min(elapsedMillis * (loss > SEVERE_LOSS ? 2 : 1), MAX_DEGRADED_MILLIS_PER_SAMPLE)
                 : Math.max(0, degradedMillis - DEGRADED_DECAY * elapsedMillis);
         updateProbation();
     }
