@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
  */
 public final class RowBudget {
     private static final int HISTORY_STEPS = 8;
+    private static final int MAX_GROWTH = 16;
 
     /** On a saturated network, a step that waits longer would delay commits by as much, and gain nothing. */
     private static final long MAX_WAIT_MILLIS = 3000;
@@ -55,7 +56,9 @@ public final class RowBudget {
             return;
         }
         long stepRows = budget == null ? currentRows : budget;
-        long fittingRows = Math.min(stepRows * 4, stepRows * settings.maxStepBytes() / Math.max(1, byteCount));
+        double room = (double) settings.maxStepBytes() / Math.max(1, byteCount);
+        // Output that grows with the square of the rows then takes at most four times the limit.
+        long fittingRows = (long) (stepRows * Math.min(room, Math.min(MAX_GROWTH, 2 * Math.sqrt(room))));
         int rows = Math.clamp(
                 Math.min(fittingRows, timelyRows), Math.max(1, settings.maxStepRows() / 256), settings.maxStepRows());
         targetRows = step == observedStep ? Math.min(targetRows, rows) : rows;
