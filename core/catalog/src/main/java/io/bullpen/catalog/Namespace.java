@@ -92,6 +92,11 @@ public record Namespace(String prefix) {
         return prefix + ".indexes." + index;
     }
 
+    /** Returns the name of a temporary topic, and of a transactional ID, that a worker uses while it warms up. */
+    public String getWarmUpName(int number) {
+        return prefix + ".warm-up." + number;
+    }
+
     public String getIndexWriterId() {
         return prefix + ".indexes";
     }

@@ -243,7 +243,8 @@ public final class BrokerClient implements AutoCloseable {
     private Node findConnection(BrokerCall call) {
         int nextId = connectionsByAddress.size();
         return connectionsByAddress.computeIfAbsent(
-                call.getAddress() + (call.getRequest().apiKey() == ApiKeys.PRODUCE ? "/produce" : "") + "/" + call.getConnectionIndex(),
+                call.getAddress() + (call.getRequest().apiKey() == ApiKeys.PRODUCE ? "/produce" : "") + "/"
+                        + call.getConnectionIndex(),
                 _ -> new Node(nextId, call.getBroker().host(), call.getBroker().port()));
     }
 

@@ -125,10 +125,13 @@ public final class BatchSender {
 
     private List<Request> planRequests(Map<LogPartition, Deque<OutgoingBatch>> pending) {
         List<Request> all = new ArrayList<>();
-        for (List<LogPartition> partitions : session.getMetadata().groupByLeader(pending.keySet()).values()) {
+        for (List<LogPartition> partitions :
+                session.getMetadata().groupByLeader(pending.keySet()).values()) {
             long[] weights = partitions.stream()
                     .mapToLong(partition -> APPEND_BYTES
-                            + Objects.requireNonNull(pending.get(partition)).stream().mapToLong(batch -> batch.buffer().limit()).sum())
+                            + Objects.requireNonNull(pending.get(partition)).stream()
+                                    .mapToLong(batch -> batch.buffer().limit())
+                                    .sum())
                     .toArray();
             long totalWeight = LongStream.of(weights).sum();
             int connectionCount = Math.clamp(totalWeight / MIN_CONNECTION_BYTES, 1, MAX_CONNECTIONS_PER_BROKER);
@@ -190,7 +193,8 @@ public final class BatchSender {
                             .setIndex(delivery.partition().index())
                             .setRecords(delivery.batch().sealRecords(producer, delivery.sequence())));
         }
-        return new BrokerCall(request.broker, ProduceRequest.builder(data, producer.legacyProtocol()), request.connectionIndex);
+        return new BrokerCall(
+                request.broker, ProduceRequest.builder(data, producer.legacyProtocol()), request.connectionIndex);
     }
 
     private static PartitionProduceResponse findResponse(BrokerCall call, Delivery delivery) {

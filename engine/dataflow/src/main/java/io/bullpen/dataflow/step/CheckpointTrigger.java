@@ -33,7 +33,8 @@ final class CheckpointTrigger {
     }
 
     void onCatalog(Catalog catalog, TimeRequirements requirements) {
-        tableOptions = catalog.listStreams(dataflow).stream().map(StreamEntry::timing).toList();
+        tableOptions =
+                catalog.listStreams(dataflow).stream().map(StreamEntry::timing).toList();
         schedule = CheckpointSchedule.forWindows(requirements.windows());
     }
 

@@ -35,7 +35,8 @@ final class CutSchedule {
 
     /** Returns true if the plan at {@code position} differs between {@code next} and the previous catalog. */
     boolean hasOtherPlanAt(Position position, Catalog next) {
-        return !computePlanVersion(next, position.timeNanos()).equals(computePlanVersion(catalog, position.timeNanos()));
+        return !computePlanVersion(next, position.timeNanos())
+                .equals(computePlanVersion(catalog, position.timeNanos()));
     }
 
     void onCatalog(Catalog newCatalog) {
@@ -43,7 +44,8 @@ final class CutSchedule {
         List<QueryEntry> entries = catalog.listQueries(dataflowId);
         stop = Position.atTime(catalog.findStopNanos(dataflowId));
         planTimes = catalog.listCutTimes(dataflowId);
-        joinedTables = catalog.listJoinedTables(entries.stream().map(QueryEntry::query).toList());
+        joinedTables =
+                catalog.listJoinedTables(entries.stream().map(QueryEntry::query).toList());
         suspensionTimes = entries.stream()
                 .filter(entry -> entry.transfer().savedAtEnd())
                 .map(QueryEntry::endNanos)
@@ -82,7 +84,9 @@ final class CutSchedule {
 
     private PlanVersion computePlanVersion(Catalog source, long timeNanos) {
         return new PlanVersion(
-                source.listRunningQueries(dataflowId, timeNanos).stream().map(StandingQuery::id).toList(),
+                source.listRunningQueries(dataflowId, timeNanos).stream()
+                        .map(StandingQuery::id)
+                        .toList(),
                 source.listAssignedQueries(dataflowId, timeNanos).stream()
                         .filter(entry -> entry.isSavedAt(timeNanos))
                         .map(entry -> entry.query().id())

@@ -101,11 +101,13 @@ public final class Sequencer {
         List<QueryEntry> entries = catalog.listQueries(dataflow.id());
         entries.forEach(entry -> catalog.findFailure(entry.topic())
                 .ifPresent(failure -> committedPositions.addAll(failure.listBoundaries(entry))));
-        TimeRequirements requirements = TimeRequirements.combine(
-                entries.stream().map(entry -> entry.query().plan().getTimeRequirements()).toList());
+        TimeRequirements requirements = TimeRequirements.combine(entries.stream()
+                .map(entry -> entry.query().plan().getTimeRequirements())
+                .toList());
         checkpoints.onCatalog(catalog, requirements);
         spanBudget.setEnabled(requirements.multipliesRows());
-        requiresWholeTimestamps = requirements.requiresWholeTimestamps() || dataflow.listTables().size() > 1;
+        requiresWholeTimestamps =
+                requirements.requiresWholeTimestamps() || dataflow.listTables().size() > 1;
         tryStartStep();
     }
 

@@ -73,6 +73,10 @@ public final class SystemTopics {
         return log.createTopic(namespace.getIndexTopic(index), 1, withSegmentBytes(CHECKPOINT_SEGMENT_BYTES));
     }
 
+    public static CompletableFuture<Void> createWarmUpTopic(LogService log, String topic, int partitionCount) {
+        return log.createTopic(topic, partitionCount, SHORT_LIVED);
+    }
+
     public static CompletableFuture<Void> createArchiverLeaseTopic(LogService log, Namespace namespace) {
         return log.createTopic(namespace.getArchiverLeasePartition().topic(), 1, SHORT_LIVED);
     }

@@ -12,6 +12,7 @@ import io.bullpen.cluster.membership.GenerationManager;
 import io.bullpen.cluster.membership.Membership;
 import io.bullpen.cluster.membership.QueryIsolator;
 import io.bullpen.cluster.membership.RecoveryReader;
+import io.bullpen.cluster.membership.WorkerProber;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.data.QueryException;
@@ -44,6 +45,7 @@ final class Leader {
     private final Scope term;
     private final CatalogWriter writer;
     private final Membership membership;
+    private final WorkerProber prober;
     private final GenerationManager generations;
     private final SampleCollector samples;
     private final WorkerClocks clocks;
@@ -77,6 +79,7 @@ final class Leader {
         clocks = new WorkerClocks(term);
         this.writer = writer;
         membership = new Membership(term);
+        prober = membership.createProber(environment::sendMessage);
         samples = new SampleCollector(writer::getCatalog, statistics, term);
         BiConsumer<String, NodeMessage> sender = (workerAddress, message) -> {
             if (workerAddresses.contains(workerAddress)) {
@@ -100,7 +103,7 @@ final class Leader {
 
     void start() {
         term.schedulePeriodically(LEASE_RENEWAL_MILLIS, this::renewLease);
-        term.schedulePeriodically(PROBE_INTERVAL_MILLIS, () -> membership.probeWorkers(environment::sendMessage));
+        term.schedulePeriodically(PROBE_INTERVAL_MILLIS, prober::probeWorkers);
         samples.start();
         term.schedulePeriodically(TICK_MILLIS, () -> {
             membership.compareSpeeds();
@@ -155,10 +158,10 @@ final class Leader {
                     .ifPresent(refusal ->
                             environment.sendMessage(heartbeat.worker().address(), refusal));
         } else if (message instanceof NodeMessage.ProbeReply reply) {
-            membership.onProbeReply(reply, environment::sendMessage);
+            prober.onProbeReply(reply);
             clocks.onReply(reply);
         } else if (message instanceof NodeMessage.LinkProbe probe) {
-            membership.onLinkProbe(probe);
+            prober.onLinkProbe(probe);
         } else if (message instanceof NodeMessage.LeaseInquiry inquiry) {
             clocks.onInquiry(inquiry);
             if (canExtendLease()) {

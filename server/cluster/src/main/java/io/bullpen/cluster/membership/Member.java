@@ -44,7 +44,8 @@ final class Member {
 
     /** Returns the one of {@code membersById} whose latest process is {@code worker}. */
     static Optional<Member> findProcess(Map<String, Member> membersById, NodeMessage.WorkerIdentity worker) {
-        return Optional.ofNullable(membersById.get(worker.id())).filter(member -> member.getIdentity().equals(worker));
+        return Optional.ofNullable(membersById.get(worker.id()))
+                .filter(member -> member.getIdentity().equals(worker));
     }
 
     NodeMessage.Heartbeat getHeartbeat() {

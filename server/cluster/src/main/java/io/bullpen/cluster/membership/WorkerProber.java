@@ -12,7 +12,11 @@ public final class WorkerProber {
     private final SpeedComparison speeds;
     private final BiConsumer<String, NodeMessage> sender;
 
-    WorkerProber(Scheduler clock, Map<String, Member> members, SpeedComparison speeds, BiConsumer<String, NodeMessage> sender) {
+    WorkerProber(
+            Scheduler clock,
+            Map<String, Member> members,
+            SpeedComparison speeds,
+            BiConsumer<String, NodeMessage> sender) {
         this.clock = clock;
         this.members = members;
         this.speeds = speeds;
@@ -28,7 +32,8 @@ public final class WorkerProber {
                 member.getDetector().onProbe();
                 sendProbe(member, benchmarks);
                 member.unlinkedPeers.forEach(peer -> sender.accept(
-                        member.getAddress(), new NodeMessage.LinkProbe(member.getAddress(), peer.getAddress(), /* returning= */ false)));
+                        member.getAddress(),
+                        new NodeMessage.LinkProbe(member.getAddress(), peer.getAddress(), /* returning= */ false)));
             }
         }
     }
@@ -45,10 +50,13 @@ public final class WorkerProber {
     public void onLinkProbe(NodeMessage.LinkProbe probe) {
         members.values().stream()
                 .filter(member -> member.getAddress().equals(probe.address()))
-                .forEach(member -> member.unlinkedPeers.removeIf(peer -> peer.getAddress().equals(probe.peerAddress())));
+                .forEach(member ->
+                        member.unlinkedPeers.removeIf(peer -> peer.getAddress().equals(probe.peerAddress())));
     }
 
     private void sendProbe(Member member, boolean benchmark) {
-        sender.accept(member.getAddress(), new NodeMessage.Probe(clock.getElapsedMillis(), clock.getEpochMillis(), benchmark));
+        sender.accept(
+                member.getAddress(),
+                new NodeMessage.Probe(clock.getElapsedMillis(), clock.getEpochMillis(), benchmark));
     }
 }

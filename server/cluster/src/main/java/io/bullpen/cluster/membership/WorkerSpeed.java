@@ -142,7 +142,8 @@ final class WorkerSpeed {
         lossMillis = Math.clamp(lossMillis + (loss - TOLERATED_LOSS) * elapsedMillis, 0, MAX_LOSS_MILLIS);
         boolean delaying = hasSlowLink() || (isDegraded() && loss > TOLERATED_LOSS);
         degradedMillis = delaying
-                ? degradedMillis + Math.min(elapsedMillis * (loss > SEVERE_LOSS ? 2 : 1), MAX_DEGRADED_MILLIS_PER_SAMPLE)
+                ? degradedMillis
+                        + Math.min(elapsedMillis * (loss > SEVERE_LOSS ? 2 : 1), MAX_DEGRADED_MILLIS_PER_SAMPLE)
                 : Math.max(0, degradedMillis - DEGRADED_DECAY * elapsedMillis);
         updateProbation();
     }

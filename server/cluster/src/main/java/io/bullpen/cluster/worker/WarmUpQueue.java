@@ -2,16 +2,20 @@ package io.bullpen.cluster.worker;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.warmup.PlanWarmer;
 import io.bullpen.environment.Scheduler;
+import io.bullpen.environment.Scope;
 import io.bullpen.state.MemoryAccount;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -29,6 +33,10 @@ final class WarmUpQueue {
 
     private static final long SUFFICIENT_RECORD_COUNT = 200_000;
 
+    /** The commits of fewer queries are too small to be delayed by cold brokers. */
+    private static final int MIN_LOG_QUERY_COUNT = 32;
+
+    private final String workerId;
     private final Scheduler thread;
     private final long limitMillis;
     private final TaskHost host;
@@ -36,9 +44,11 @@ final class WarmUpQueue {
     private final Map<Integer, Integer> queryCountsByDataflow = new HashMap<>();
     private final AtomicInteger pendingCount = new AtomicInteger();
     private boolean awaitsGeneration;
+    private boolean hasWarmedLog;
 
     /** Any thread may call {@code tasks}. */
-    WarmUpQueue(Scheduler thread, long limitMillis, TaskHost host, Supplier<List<TaskStatus>> tasks) {
+    WarmUpQueue(String workerId, Scheduler thread, long limitMillis, TaskHost host, Supplier<List<TaskStatus>> tasks) {
+        this.workerId = workerId;
         this.thread = thread;
         this.limitMillis = limitMillis;
         this.host = host;
@@ -55,7 +65,8 @@ final class WarmUpQueue {
                     || queryCount < Math.max(1, 2 * queryCountsByDataflow.getOrDefault(dataflow.id(), 0))) {
                 continue;
             }
-            if (dataflow.generation() == null) {
+            if (dataflow.generation() == null
+                    || (!dataflow.generation().active() && dataflow.generation().number() == 1)) {
                 // More of its queries are being created.
                 awaitsGeneration = true;
             } else {
@@ -63,6 +74,15 @@ final class WarmUpQueue {
                 pendingCount.incrementAndGet();
                 long durationMillis = computeDurationMillis(queryCount);
                 thread.schedule(START_DELAY_MILLIS, () -> warmPlan(catalog, dataflow, durationMillis));
+                List<Generation.TaskSlot> slots = dataflow.generation().tasks();
+                if (!hasWarmedLog
+                        && queryCount >= MIN_LOG_QUERY_COUNT
+                        && !slots.isEmpty()
+                        && slots.getFirst().workerId().equals(workerId)) {
+                    hasWarmedLog = true;
+                    pendingCount.incrementAndGet();
+                    warmLog(dataflow);
+                }
             }
         }
     }
@@ -109,6 +129,30 @@ final class WarmUpQueue {
             LOGGER.warn("Stopped warming dataflow {}", dataflow.id(), failure);
         }
         pendingCount.decrementAndGet();
+    }
+
+    /** One worker does this for the brokers, beside its plan. */
+    private void warmLog(DataflowEntry dataflow) {
+        long startMillis = thread.getElapsedMillis();
+        BooleanSupplier isUseful = () -> thread.getElapsedMillis() - startMillis < limitMillis / 2
+                && countRecords(dataflow) < SUFFICIENT_RECORD_COUNT;
+        TaskId task = new TaskId(
+                dataflow.id(), Objects.requireNonNull(dataflow.generation()).number(), 0);
+        var _ = new LogWarmer(host.getLog(), host.getNamespace(), host.getWorkQueue(task), isUseful)
+                .warmLog()
+                .whenComplete((commitCount, failure) -> {
+                    if (failure == null) {
+                        LOGGER.info(
+                                "Warmed Kafka with {} transactions in {} ms",
+                                commitCount,
+                                thread.getElapsedMillis() - startMillis);
+                    } else {
+                        LOGGER.info(
+                                "Stopped warming Kafka: {}",
+                                Scope.unwrapFailure(failure).getMessage());
+                    }
+                    pendingCount.decrementAndGet();
+                });
     }
 
     /** Counts the records that the local tasks of {@code dataflow} have accepted or have yet to read. */

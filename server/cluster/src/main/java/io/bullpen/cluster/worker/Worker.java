@@ -125,7 +125,7 @@ public final class Worker implements AutoCloseable {
         peers = new PeerMonitor(environment);
         memory = new MemoryAccount(settings.maxMemoryBytes(), settings.maxPageBytes(), threadCount);
         host = new Host(settings, threadFactory);
-        warmUps = new WarmUpQueue(threadFactory.apply("warm-up"), warmUpLimitMillis, host, this::listStatuses);
+        warmUps = new WarmUpQueue(id, threadFactory.apply("warm-up"), warmUpLimitMillis, host, this::listStatuses);
         Scheduler archiveThread = threadFactory.apply("archive");
         archiver = new FallbackArchiver(environment, scope, catalogLog::getCatalog, archiveThread);
         leadSearch = new FallbackLeadSearch(
