@@ -42,6 +42,7 @@ final class ManagedDataflow {
     private final List<Removal> removals = new ArrayList<>();
     private final RestartBackoff backoff = new RestartBackoff();
     private final RestartPolicy policy;
+    private final LinkBackoff linkBackoff;
 
     private StandbyPolicy standbys;
     private TopicIsolation isolation;
@@ -65,8 +66,9 @@ final class ManagedDataflow {
         this.preparer = preparer;
         this.sender = sender;
         this.preparationListener = preparationListener;
+        linkBackoff = new LinkBackoff(term);
         policy = new RestartPolicy(term, membership, backoff);
-        standbys = new StandbyPolicy(term, membership, preparer, sender);
+        standbys = new StandbyPolicy(term, membership, preparer, linkBackoff, sender);
         isolation = new TopicIsolation(term, preparer, preparationListener);
     }
 
@@ -204,7 +206,7 @@ final class ManagedDataflow {
             Generation generation,
             Function<GenerationPreparer.Preparation, List<CatalogChange>> activation) {
         if (preparedNumber != generation.number()) {
-            standbys = new StandbyPolicy(term, membership, preparer, sender);
+            standbys = new StandbyPolicy(term, membership, preparer, linkBackoff, sender);
             isolation = new TopicIsolation(term, preparer, preparationListener);
             preparedNumber = generation.number();
             preparation = null;

@@ -42,6 +42,7 @@ final class StandbyPolicy {
     private final Scope term;
     private final Membership membership;
     private final StartCheckpoint startCheckpoint;
+    private final LinkBackoff linkBackoff;
     private final BiConsumer<String, NodeMessage> sender;
     private final RestartBackoff backoff = new RestartBackoff();
     private final Map<Integer, StandbyMonitor> monitors = new HashMap<>();
@@ -54,10 +55,11 @@ final class StandbyPolicy {
 
     /** {@code sender} takes the address of a worker and a message. */
     StandbyPolicy(
-            Scope term, Membership membership, GenerationPreparer preparer, BiConsumer<String, NodeMessage> sender) {
+            Scope term, Membership membership, GenerationPreparer preparer, LinkBackoff linkBackoff, BiConsumer<String, NodeMessage> sender) {
         this.term = term;
         this.membership = membership;
         startCheckpoint = new StartCheckpoint(term, preparer, sender);
+        this.linkBackoff = linkBackoff;
         this.sender = sender;
     }
 
@@ -81,12 +83,7 @@ final class StandbyPolicy {
         Stream<Generation> candidates = active.standbys().stream()
                 .filter(standby -> !isSuspected.test(standby) && !membership.hasFailed(dataflow.id(), standby));
         if (!failed && !isSuspected.test(active)) {
-            return candidates
-                    .filter(standby -> isUpToDate(dataflow, standby, status) && !isImpaired(standby))
-                    .flatMap(
-                            standby -> explainDelay(active, standby).stream().map(reason -> Map.entry(standby, reason)))
-                    .findFirst()
-                    .map(faster -> proposeTakeover(dataflow, faster.getKey(), faster.getValue()));
+            return pollFasterStandby(dataflow, active, candidates.filter(standby -> isUpToDate(dataflow, standby, status) && !isImpaired(standby)));
         }
         if (failures.values().stream().anyMatch(NodeMessage.GenerationFailure::isIndependentOfWorker)) {
             return Optional.empty();
@@ -193,15 +190,20 @@ final class StandbyPolicy {
                         && progress.computed().timeNanos() >= status.findCommittedNanos(dataflow));
     }
 
-    /** Returns why {@code active} is slower than a healthy {@code standby} would be, if it is. */
-    private Optional<String> explainDelay(Generation active, Generation standby) {
-        long extraMillis = membership.findMaxRoundTripMillis(active) - membership.findMaxRoundTripMillis(standby);
-        return active.tasks().stream()
-                .filter(membership::isDegraded)
-                .findFirst()
-                .map(slot -> "worker %s is slow".formatted(slot.workerId()))
-                .or(() -> Optional.of("a link between its workers adds %d ms".formatted(extraMillis))
-                        .filter(_ -> extraMillis > RoundTrips.MAX_EXTRA_MILLIS));
+    /** Returns a takeover by one of the healthy {@code standbys} if {@code active} has a slow worker or slower links. */
+    private Optional<DataflowChange> pollFasterStandby(DataflowEntry dataflow, Generation active, Stream<Generation> standbys) {
+        Optional<Generation> fastest = standbys.min(Comparator.comparingLong(membership::findMaxRoundTripMillis));
+        Optional<Generation.TaskSlot> degraded = active.tasks().stream().filter(membership::isDegraded).findFirst();
+        if (degraded.isPresent()) {
+            String reason = "worker %s is slow".formatted(degraded.get().workerId());
+            return fastest.map(standby -> proposeTakeover(dataflow, standby, reason));
+        }
+        long extraMillis = fastest.map(standby -> membership.findMaxRoundTripMillis(active) - membership.findMaxRoundTripMillis(standby)).orElse(0L);
+        if (!linkBackoff.pollSlowness(extraMillis > RoundTrips.MAX_EXTRA_MILLIS)) {
+            return Optional.empty();
+        }
+        linkBackoff.onTakeover();
+        return fastest.map(standby -> proposeTakeover(dataflow, standby, "a link between its workers adds %d ms".formatted(extraMillis)));
     }
 
     private boolean isImpaired(Generation copy) {
