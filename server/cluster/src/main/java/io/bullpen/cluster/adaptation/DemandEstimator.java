@@ -40,6 +40,7 @@ final class DemandEstimator {
     /** Unless one thread is this busy, the network or Kafka sets the pace, and more tasks would add messages and commits. */
     private static final double MIN_SATURATED_UTILIZATION = 0.7;
 
+    private static final int MIN_LIGHT_WINDOW_COUNT = 12;
     private static final double MAX_BACKLOG_SECONDS = 2;
     private static final double MAX_DRAIN_SECONDS = 15;
 
@@ -64,6 +65,9 @@ final class DemandEstimator {
     /** The records per second before the backlog last added tasks. */
     private double backlogThroughput;
 
+    /** The windows with records since the last one for whose load half of the threads would have lacked the headroom. */
+    private int lightWindowCount;
+
     private long lastNeededMillis;
     private int minTaskCount;
 
@@ -74,7 +78,8 @@ final class DemandEstimator {
 
     /** Returns the demand of a dataflow without measurements. Its first hours may be quiet, so a high rate is assumed. */
     TaskDemand createInitial(int taskCount) {
-        return new TaskDemand(taskCount, (long) StreamStatistics.ASSUMED_EVENTS_PER_SECOND, clock.getEpochMillis());
+        return new TaskDemand(
+                taskCount, taskCount, (long) StreamStatistics.ASSUMED_EVENTS_PER_SECOND, clock.getEpochMillis());
     }
 
     /** Sets the demand of state that no sample includes, because it is saved. */
@@ -122,6 +127,7 @@ final class DemandEstimator {
             warmUpStartMillis = clock.getElapsedMillis();
             warmUpEventNanos = eventNanos;
             feedCores = 0;
+            lightWindowCount = 0;
         }
         long epochMillis = clock.getEpochMillis();
         double agedPeakRate = current.peakRate()
@@ -136,9 +142,11 @@ final class DemandEstimator {
                 slowdown * Math.min(agedPeakRate, StreamStatistics.ASSUMED_EVENTS_PER_SECOND));
         int taskCount =
                 chooseTaskCount(started ? current.taskCount() : 0, peakRate * eventNanos / 1e9, workerThreads.getSum());
+        boolean isLight = current.minTaskCount() == 0 || lightWindowCount >= MIN_LIGHT_WINDOW_COUNT;
+        int reservedCount = isLight ? 0 : roundUpToPowerOfTwo(CPU_HEADROOM * peakRate * eventNanos / 1e9);
         return newPeak
-                ? new TaskDemand(taskCount, (long) measuredRate, epochMillis)
-                : new TaskDemand(taskCount, current.peakRate(), current.peakEpochMillis());
+                ? new TaskDemand(taskCount, reservedCount, (long) measuredRate, epochMillis)
+                : new TaskDemand(taskCount, reservedCount, current.peakRate(), current.peakEpochMillis());
     }
 
     private int chooseTaskCount(int currentCount, double peakCores, long threadCount) {
@@ -185,9 +193,18 @@ final class DemandEstimator {
             backlogThroughput = throughput;
         }
         wasOverloaded = overloaded;
+        if (backlogged || 2 * CPU_HEADROOM * busyCores > end.threadCount()) {
+            lightWindowCount = 0;
+        } else if (throughput > 0) {
+            lightWindowCount++;
+        }
     }
 
     private static int roundUp(double load) {
-        return Integer.highestOneBit(2 * Math.clamp((long) Math.ceil(load), MIN_TASK_COUNT, Short.MAX_VALUE) - 1);
+        return Math.max(MIN_TASK_COUNT, roundUpToPowerOfTwo(load));
+    }
+
+    private static int roundUpToPowerOfTwo(double load) {
+        return Integer.highestOneBit(2 * Math.clamp((long) Math.ceil(load), 1, Short.MAX_VALUE) - 1);
     }
 }

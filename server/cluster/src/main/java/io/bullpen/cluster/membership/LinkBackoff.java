@@ -25,7 +25,8 @@ final class LinkBackoff {
     boolean pollSlowness(boolean slow) {
         long nowMillis = clock.getElapsedMillis();
         takeoverCount = nowMillis - lastTakeoverMillis > RESET_MILLIS ? 0 : takeoverCount;
-        return slowness.measureAgeMillis(slow ? takeoverCount : -1, nowMillis) >= DELAY.computeMillis(takeoverCount - 1) && slow;
+        return slowness.measureAgeMillis(slow ? takeoverCount : -1, nowMillis) >= DELAY.computeMillis(takeoverCount - 1)
+                && slow;
     }
 
     void onTakeover() {

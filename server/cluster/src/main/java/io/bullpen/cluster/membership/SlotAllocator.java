@@ -6,6 +6,7 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.QueryGroup;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.catalog.StreamTiming;
+import io.bullpen.catalog.TaskDemand;
 import io.bullpen.cluster.membership.ThreadLoads.WorkerThread;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
@@ -56,8 +57,9 @@ final class SlotAllocator {
                 .orElse(null);
         int demand = dataflow.error() == null ? catalog.getTaskDemand(dataflow) : 0;
         boolean automatic = catalog.findParallelism(dataflow).isEmpty();
-        threadCount =
-                automatic ? fitToWorkers(demand, computeThreadShare(catalog)) : Math.min(demand, usableThreadCount);
+        threadCount = automatic
+                ? fitToWorkers(demand, findMinThreadCount(catalog, demand), computeThreadShare(catalog))
+                : Math.min(demand, usableThreadCount);
         int previousCount = dataflow.proposeGeneration().countShards();
         boolean lacksThreads =
                 threadCount == usableThreadCount && threadCount < demand && (automatic || previousCount <= demand);
@@ -170,11 +172,18 @@ final class SlotAllocator {
         return (int) Math.min(usableThreadCount, Math.max(share, QueryGroup.MIN_THREAD_COUNT));
     }
 
+    /** {@code demand} includes headroom for bursts, so half of it is enough, unless a high load is expected and no standby required. */
+    private int findMinThreadCount(Catalog catalog, int demand) {
+        TaskDemand estimate = catalog.getPlan(dataflow.id()).demand();
+        return Math.max(
+                Math.ceilDiv(demand, 2), estimate == null || replicaCount != null ? 0 : estimate.minTaskCount());
+    }
+
     /**
-     * Rounds the {@code demand} of {@code 'parallelism' = 'auto'} up to whole workers. It includes headroom for bursts, so
-     * half of it is enough if only that leaves room for a standby.
+     * Rounds the {@code demand} of {@code 'parallelism' = 'auto'} up to whole workers, or reduces it to at least {@code minCount} if
+     * only that leaves room for a standby.
      */
-    private int fitToWorkers(int demand, int threadShare) {
+    private int fitToWorkers(int demand, int minCount, int threadShare) {
         int fittedCount = 0;
         int replicableCount = 0;
         for (int workerThreadCount : workers.stream()
@@ -188,7 +197,7 @@ final class SlotAllocator {
             fittedCount += workerThreadCount;
             replicableCount = Math.max(replicableCount, Math.min(fittedCount, threadShare - fittedCount));
         }
-        return getMaxCopyCount() > 1 && 2 * replicableCount >= demand ? replicableCount : fittedCount;
+        return getMaxCopyCount() > 1 && replicableCount >= minCount ? replicableCount : fittedCount;
     }
 
     /**

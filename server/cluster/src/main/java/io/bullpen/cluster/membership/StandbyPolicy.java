@@ -55,7 +55,11 @@ final class StandbyPolicy {
 
     /** {@code sender} takes the address of a worker and a message. */
     StandbyPolicy(
-            Scope term, Membership membership, GenerationPreparer preparer, LinkBackoff linkBackoff, BiConsumer<String, NodeMessage> sender) {
+            Scope term,
+            Membership membership,
+            GenerationPreparer preparer,
+            LinkBackoff linkBackoff,
+            BiConsumer<String, NodeMessage> sender) {
         this.term = term;
         this.membership = membership;
         startCheckpoint = new StartCheckpoint(term, preparer, sender);
@@ -83,7 +87,10 @@ final class StandbyPolicy {
         Stream<Generation> candidates = active.standbys().stream()
                 .filter(standby -> !isSuspected.test(standby) && !membership.hasFailed(dataflow.id(), standby));
         if (!failed && !isSuspected.test(active)) {
-            return pollFasterStandby(dataflow, active, candidates.filter(standby -> isUpToDate(dataflow, standby, status) && !isImpaired(standby)));
+            return pollFasterStandby(
+                    dataflow,
+                    active,
+                    candidates.filter(standby -> isUpToDate(dataflow, standby, status) && !isImpaired(standby)));
         }
         if (failures.values().stream().anyMatch(NodeMessage.GenerationFailure::isIndependentOfWorker)) {
             return Optional.empty();
@@ -191,19 +198,24 @@ final class StandbyPolicy {
     }
 
     /** Returns a takeover by one of the healthy {@code standbys} if {@code active} has a slow worker or slower links. */
-    private Optional<DataflowChange> pollFasterStandby(DataflowEntry dataflow, Generation active, Stream<Generation> standbys) {
+    private Optional<DataflowChange> pollFasterStandby(
+            DataflowEntry dataflow, Generation active, Stream<Generation> standbys) {
         Optional<Generation> fastest = standbys.min(Comparator.comparingLong(membership::findMaxRoundTripMillis));
-        Optional<Generation.TaskSlot> degraded = active.tasks().stream().filter(membership::isDegraded).findFirst();
+        Optional<Generation.TaskSlot> degraded =
+                active.tasks().stream().filter(membership::isDegraded).findFirst();
         if (degraded.isPresent()) {
             String reason = "worker %s is slow".formatted(degraded.get().workerId());
             return fastest.map(standby -> proposeTakeover(dataflow, standby, reason));
         }
-        long extraMillis = fastest.map(standby -> membership.findMaxRoundTripMillis(active) - membership.findMaxRoundTripMillis(standby)).orElse(0L);
+        long extraMillis = fastest.map(standby ->
+                        membership.findMaxRoundTripMillis(active) - membership.findMaxRoundTripMillis(standby))
+                .orElse(0L);
         if (!linkBackoff.pollSlowness(extraMillis > RoundTrips.MAX_EXTRA_MILLIS)) {
             return Optional.empty();
         }
         linkBackoff.onTakeover();
-        return fastest.map(standby -> proposeTakeover(dataflow, standby, "a link between its workers adds %d ms".formatted(extraMillis)));
+        return fastest.map(standby ->
+                proposeTakeover(dataflow, standby, "a link between its workers adds %d ms".formatted(extraMillis)));
     }
 
     private boolean isImpaired(Generation copy) {

@@ -59,6 +59,19 @@ class DemandEstimatorTest {
     }
 
     @Test
+    void reservesTheThreadsForTheAssumedLoadUntilALightOneHasBeenMeasured() {
+        runFor(Duration.ofMinutes(5));
+        assertThat(demand.minTaskCount()).isEqualTo(8);
+
+        rate = 100_000;
+        runFor(Duration.ofSeconds(50));
+        assertThat(demand.minTaskCount()).isEqualTo(8);
+
+        runFor(Duration.ofSeconds(20));
+        assertThat(demand.minTaskCount()).isZero();
+    }
+
+    @Test
     void correctsTheModelBeforeABacklogForms() {
         actualNanos = 3000;
         runFor(Duration.ofMinutes(30));

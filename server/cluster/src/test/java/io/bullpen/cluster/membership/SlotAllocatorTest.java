@@ -15,7 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every worker has two threads. */
 class SlotAllocatorTest {
@@ -81,8 +84,8 @@ class SlotAllocatorTest {
         workerIds = IntStream.range(0, 40).mapToObj(Integer::toString).toList();
         createTable(null, null);
         catalog = catalog.apply(List.of(
-                catalog.getPlan(1).withDemand(new TaskDemand(128, 0, 0)),
-                catalog.getPlan(2).withDemand(new TaskDemand(256, 0, 0)),
+                catalog.getPlan(1).withDemand(new TaskDemand(128, 0, 0, 0)),
+                catalog.getPlan(2).withDemand(new TaskDemand(256, 0, 0, 0)),
                 new DataflowEntry(2, new QueryGroup(List.of("t"), 1), 0, List.of(), /* primary= */ true)));
 
         List<String> firstWorkerIds = startDataflow(1, /* primary= */ true);
@@ -91,6 +94,17 @@ class SlotAllocatorTest {
         assertThat(listWorkersByShard(createAllocator(2).chooseRestartSlots()))
                 .hasSize(40)
                 .doesNotContainAnyElementsOf(firstWorkerIds);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, , 8", "4, , 4", "0, , 4", "8, 2, 4"})
+    void halvesTheDemandForAStandbyOnlyIfItsMinimumAllowsItOrReplicasAreRequired(
+            int minTaskCount, @Nullable Integer replicaCount, int expectedShardCount) {
+        workerIds = List.of("a", "b", "c", "d");
+        createTable(null, replicaCount);
+        catalog = catalog.apply(List.of(catalog.getPlan(1).withDemand(new TaskDemand(8, minTaskCount, 0, 0))));
+
+        assertThat(startDataflow(1, /* primary= */ true)).hasSize(expectedShardCount);
     }
 
     @Test

@@ -60,7 +60,7 @@ class ParallelismTest extends ClusterFixture implements ClusterInternals {
         PlanEntry plan = getCatalog().getPlan(getDataflow("totals").id());
         simulator.awaitResult(cluster.findLeader()
                 .orElseThrow()
-                .recordChanges(_ -> List.of(plan.withDemand(new TaskDemand(128, 0, 0)))));
+                .recordChanges(_ -> List.of(plan.withDemand(new TaskDemand(128, 0, 0, 0)))));
         execute("CREATE QUERY shared AS SELECT name FROM events");
         cluster.startWorker("large", 40);
         runFeed(500);
