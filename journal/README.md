@@ -76,6 +76,7 @@ One file per design decision, with the options, their measurements and the wrong
 - [Record codecs](record-codecs.md)
 - [CPU time between Kafka's bytes and columns](record-path-speed.md)
 - [JSON and 128-bit decimals](json-speed.md)
+- [Decoding a field of all records at a time](column-scans.md)
 - [Input that we did not design](input-schemas.md)
 - [Fast clocks and outages](fast-clocks.md)
 - [Records that are ahead by less than the skew](clock-leads.md)

@@ -73,3 +73,37 @@ The exchange was 13.3% and 14.5% of the profiles of mixes 5 and 2 on 8 tasks at 
 by the unit costs above.
 
 Not tried: packing a row once for all channels, and evaluating filters before the secondary exchanges so that they carry one mask in place of five columns.
+
+## Frames that depend only on their rows
+
+A shard can move, or have a replica, only if no frame refers to an earlier one. So a frame carries its own strings. With 64 shards and steps of 100 ms at 2M events/s, it has about 50 rows,
+and a string hardly repeats in it.
+
+A frame is now a sequence of bit-packed columns with the bounds of its own rows, where it had the words of its whole batch. These are its bytes per row for the three largest channels of mix 42864, with 64 shards on
+eight workers:
+
+| column | bytes | how |
+| --- | --- | --- |
+| time | 3.5 | distance from the lowest. Detecting microseconds removes 10 bits more. |
+| sequence | 1.6 | varints of the differences, since the partition is in the high bits |
+| instrument, up to 16 bytes | 2.2 to 3.5 | each distinct string once, without the common prefix. Digits later took half a byte each. |
+| two other strings | 1.2 to 1.8 | the same |
+| a double | 6.7 | random bits |
+| four other columns | 4.7 | NULL rows have a bit and no value |
+
+That was 20.5 bytes, before the two later changes, against about 29 for the packed words with strings that were sent once.
+
+The sender finds a frame's distinct strings in an array by code that is never cleared, because its numbers grow from frame to frame. A small hash table would stay in the cache, but must branch on
+collisions, or else repeat a string depending on its code. The receiver decodes consecutive frames into one block, a column at a time, and looks up their strings in groups of 128.
+
+`basic.sql` with 64 workers in one thread, in ns per event of stages 0 and 1. Each pair ran at the same time, once, on a shared VM.
+
+| code | stage 0 | stage 1 | bytes per event |
+| --- | --- | --- | --- |
+| a frame of packed words, with a hash map for its strings (bc06f7ac); this design (dfc9b56a) | 131; 109 | 165; 140 | 15.4; 13.9 |
+| 2c594c4d, whose strings were sent once per pair of tasks; this design | 85; 109 | 121; 142 | 14.6; 13.8 |
+
+A sender with at most one local receiver in 16 then stopped translating its strings to the task's dictionary, which had been 7% of the exchange's samples.
+
+**The loss against 2c594c4d remains.** The exchange's samples are 188 ns against 146. Looking up half a string per row at the receiver is 18 of them, and finding and copying it at the sender 25.
+One thread runs all 64 shards here, so each of those accesses misses the cache, which a real worker's would not.
