@@ -84,7 +84,7 @@ final class BatchBuilder {
                     finishBlock(format);
                 } else {
                     int maxBytes = Math.max(requiredBytes, Math.min(batchFreeBytes, blockFreeBytes));
-                    index = framer.frameRecords(slice.array(), index, end, block, maxBytes);
+                    index = framer.frameRecords(slice.array(), index, end, block, maxBytes, () -> finishBlock(format));
                 }
             }
             remainingBytes -= slice.length();
@@ -98,8 +98,9 @@ final class BatchBuilder {
     /** Returns a batch of one {@code record}, which has all of Kafka's framing. */
     OutgoingBatch buildBatch(ByteSlice record, Format format, BatchSet owner) {
         beginBatch(record.length(), format, owner);
-        System.arraycopy(record.array(), record.offset(), block.reserveBytes(record.length()), 0, record.length());
-        block.setSize(1, record.length());
+        for (int copiedBytes = 0; copiedBytes < record.length(); finishBlock(format)) {
+            copiedBytes += block.appendBytes(record.array(), record.offset() + copiedBytes, record.length() - copiedBytes);
+        }
         return finishBatch(1, format, owner);
     }
 
@@ -130,7 +131,7 @@ final class BatchBuilder {
             compressor.compressBlock(block, format.policy, compressed);
             appendBytes(compressed.getArray(), compressed.getLength());
         } else {
-            appendBytes(block.reserveBytes(0), block.getLength());
+            appendBytes(block.getBytes(), block.getLength());
         }
         block.clear();
     }

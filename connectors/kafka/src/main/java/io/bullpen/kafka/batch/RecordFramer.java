@@ -27,6 +27,8 @@ final class RecordFramer {
     /** Up to this size, the length of a record takes at most two bytes. */
     private static final int MAX_SHORT_BODY_BYTES = 8000;
 
+    private static final byte[] NO_HEADERS = {0};
+
     private int recordCount;
     private int byteCount;
 
@@ -55,18 +57,16 @@ final class RecordFramer {
 
     /**
      * Appends to {@code block} at least one of the leading records in {@code [start, end)} of {@code source}, and returns the
-     * index after them. They take at most {@code maxBytes}, which must suffice for the first.
+     * index after them. They take at most {@code maxBytes}, which must suffice for the first. A record that exceeds the
+     * empty block passes through it in parts, after each of which {@code blockConsumer} must empty it.
      */
-    int frameRecords(byte[] source, int start, int end, RecordBlock block, int maxBytes) {
+    int frameRecords(byte[] source, int start, int end, RecordBlock block, int maxBytes, Runnable blockConsumer) {
         int firstLength = block.getLength();
         int firstRecordCount = block.getRecordCount();
-        int index = frameShortRecords(source, start, end, block, block.reserveBytes(maxBytes), maxBytes);
-        if (index == start) {
-            index = frameRecord(source, start, block);
-        }
+        int index = frameShortRecords(source, start, end, block, block.getBytes(), maxBytes);
         recordCount += block.getRecordCount() - firstRecordCount;
         byteCount += block.getLength() - firstLength;
-        return index;
+        return index > start ? index : frameRecord(source, start, block, blockConsumer);
     }
 
     /** Stops where the offset delta gets another byte, and at a record that is long or too close to the end of the array. */
@@ -111,19 +111,28 @@ final class RecordFramer {
         return index;
     }
 
-    private int frameRecord(byte[] source, int start, RecordBlock block) {
+    private int frameRecord(byte[] source, int start, RecordBlock block, Runnable blockConsumer) {
         int bodyBytes = ByteReader.getInt(source, start);
-        int body = start + Integer.BYTES;
-        byte[] target = block.reserveBytes(0);
+        int index = start + Integer.BYTES;
+        int end = index + bodyBytes;
+        byte[] target = block.getBytes();
         int deltaBytes = ByteWriter.putVarint(target, block.getLength(), recordCount) - block.getLength();
         int next = ByteWriter.putVarint(target, block.getLength(), (long) FIXED_FIELD_BYTES + deltaBytes + bodyBytes);
         target[next++] = 0;
         target[next++] = 0;
-        block.getEntries()[block.getRecordCount()] = RecordBlock.toEntry(next + 1, source[body]);
-        next = ByteWriter.putVarint(target, next, recordCount);
-        System.arraycopy(source, body, target, next, bodyBytes);
-        target[next + bodyBytes] = 0;
-        block.setSize(block.getRecordCount() + 1, next + bodyBytes + 1);
-        return body + bodyBytes;
+        block.getEntries()[block.getRecordCount()] = RecordBlock.toEntry(next + 1, source[index]);
+        next = ByteWriter.putVarint(target, next, recordCount++);
+        byteCount += next - block.getLength() + bodyBytes + NO_HEADERS.length;
+        block.setSize(block.getRecordCount() + 1, next);
+        index += block.appendBytes(source, index, end - index);
+        while (block.getLength() == RecordBlock.MAX_BYTES) {
+            blockConsumer.run();
+            index += block.appendBytes(source, index, end - index);
+        }
+        var _ = block.appendBytes(NO_HEADERS, 0, NO_HEADERS.length);
+        if (block.getRecordCount() == 0) {
+            blockConsumer.run();
+        }
+        return end;
     }
 }

@@ -74,6 +74,18 @@ class BatchEncoderTest {
     }
 
     @Test
+    void writesRecordsThatEndNearTheEndOfABlock() {
+        Random random = new Random(1);
+        List<ByteBuffer> values = createValues(120, index -> {
+            byte[] value = new byte[((1 + index / 40) << 16) - index % 40];
+            random.nextBytes(value);
+            return ByteBuffer.wrap(value);
+        });
+
+        assertThat(encodeAndVerify(values, 7)).hasSizeGreaterThan(10);
+    }
+
+    @Test
     void keepsTheOrderOfShortAndLongRecords() {
         Random random = new Random(1);
         List<ByteBuffer> values = createValues(

@@ -24,24 +24,23 @@ public final class BlockCompressor {
     private final MatchFinder matches = new MatchFinder();
     private final SequenceWriter sequences = new SequenceWriter();
 
-    /** Appends {@code block} to {@code target}, in several blocks if it is too large for one. */
+    /** Appends {@code block} to {@code target}, unless it is empty. */
     public void compressBlock(RecordBlock block, CompressionPolicy policy, ByteWriter target) {
-        byte[] source = block.reserveBytes(0);
-        for (int start = 0; start < block.getLength(); start += RecordBlock.MAX_BYTES) {
-            int length = Math.min(RecordBlock.MAX_BYTES, block.getLength() - start);
-            byte[] bytes = target.reserve(
-                    Integer.BYTES + LIBRARY.fastCompressor().maxCompressedLength(length) + ByteLines.LINE_BYTES);
-            int index = target.getLength() + Integer.BYTES;
-            int compressedLength = block.getRecordCount() < MIN_COMPARED_RECORD_COUNT
-                    ? searchMatches(source, start, length, bytes, index)
-                    : compressRecords(block, policy, bytes, index);
-            if (compressedLength < length) {
-                target.writeInt(compressedLength);
-                target.setLength(index + compressedLength);
-            } else {
-                target.writeInt(length | UNCOMPRESSED_FLAG);
-                target.writeBytes(source, start, length);
-            }
+        int length = block.getLength();
+        if (length == 0) {
+            return;
+        }
+        byte[] bytes = target.reserve(Integer.BYTES + LIBRARY.fastCompressor().maxCompressedLength(length) + ByteLines.LINE_BYTES);
+        int index = target.getLength() + Integer.BYTES;
+        int compressedLength = block.getRecordCount() < MIN_COMPARED_RECORD_COUNT
+                ? searchMatches(block, bytes, index)
+                : compressRecords(block, policy, bytes, index);
+        if (compressedLength < length) {
+            target.writeInt(compressedLength);
+            target.setLength(index + compressedLength);
+        } else {
+            target.writeInt(length | UNCOMPRESSED_FLAG);
+            target.writeBytes(block.getBytes(), 0, length);
         }
     }
 
@@ -66,14 +65,13 @@ public final class BlockCompressor {
     }
 
     private int compressRecords(RecordBlock block, CompressionPolicy policy, byte[] target, int index) {
-        byte[] source = block.reserveBytes(0);
         int length = block.getLength();
         return switch (policy.chooseMethod(length)) {
-            case SEARCH -> searchMatches(source, 0, length, target, index);
+            case SEARCH -> searchMatches(block, target, index);
             case COMPARE -> compareRecords(block, target, index);
             case BOTH -> {
                 int comparedLength = compareRecords(block, target, index);
-                int searchedLength = searchMatches(source, 0, length, target, index);
+                int searchedLength = searchMatches(block, target, index);
                 policy.addSample(length, comparedLength - searchedLength);
                 yield searchedLength;
             }
@@ -84,7 +82,7 @@ public final class BlockCompressor {
         return sequences.writeBlock(block, matches, matches.findMatches(block), target, index) - index;
     }
 
-    private static int searchMatches(byte[] source, int start, int length, byte[] target, int index) {
-        return LIBRARY.fastCompressor().compress(source, start, length, target, index);
+    private static int searchMatches(RecordBlock block, byte[] target, int index) {
+        return LIBRARY.fastCompressor().compress(block.getBytes(), 0, block.getLength(), target, index);
     }
 }

@@ -33,7 +33,7 @@ final class MatchFinder {
 
     /** Returns the number of segments with a match. */
     int findMatches(RecordBlock block) {
-        byte[] bytes = block.reserveBytes(0);
+        byte[] bytes = block.getBytes();
         int[] entries = block.getEntries();
         int endRecord = block.getRecordCount() - 1;
         while (endRecord > 0 && RecordBlock.getStart(entries[endRecord]) > block.getLength() - FINAL_LITERAL_BYTES) {

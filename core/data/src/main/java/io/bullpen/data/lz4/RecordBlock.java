@@ -4,8 +4,8 @@ import io.bullpen.data.ByteLines;
 import io.bullpen.data.ByteWriter;
 
 /**
- * Consecutive records before their compression, and where each of them starts. Only a block of one record may exceed
- * {@link #MAX_BYTES}. The producer fills the arrays itself, and then calls {@link #setSize}.
+ * Consecutive records, or a part of a large one, before their compression, and where each of them starts.
+ * The producer fills the arrays itself, and then calls {@link #setSize}.
  */
 public final class RecordBlock {
     /** The largest block that the header of an LZ4 frame declares. It fits in the processor's cache. */
@@ -14,11 +14,10 @@ public final class RecordBlock {
     /** No record is shorter. */
     public static final int MIN_RECORD_BYTES = 6;
 
-    private static final int MAX_KEPT_BYTES = 4 * MAX_BYTES;
-
-    private ByteWriter bytes = new ByteWriter();
+    private final byte[] bytes = new byte[MAX_BYTES + ByteLines.LINE_BYTES];
     private final int[] entries = new int[MAX_BYTES / MIN_RECORD_BYTES + 1];
     private int recordCount;
+    private int length;
 
     /**
      * Returns the element of {@link #getEntries} for a record.
@@ -34,9 +33,9 @@ public final class RecordBlock {
         return entry >>> Byte.SIZE;
     }
 
-    /** Returns the array, with room for {@code byteCount} more bytes and a further {@link ByteLines#LINE_BYTES}. */
-    public byte[] reserveBytes(int byteCount) {
-        return bytes.reserve(byteCount + ByteLines.LINE_BYTES);
+    /** Returns the array, in which {@link ByteLines#LINE_BYTES} follow the largest block. */
+    public byte[] getBytes() {
+        return bytes;
     }
 
     public int[] getEntries() {
@@ -44,23 +43,27 @@ public final class RecordBlock {
     }
 
     public int getLength() {
-        return bytes.getLength();
+        return length;
     }
 
     public int getRecordCount() {
         return recordCount;
     }
 
-    public void setSize(int newRecordCount, int length) {
+    public void setSize(int newRecordCount, int newLength) {
         recordCount = newRecordCount;
-        bytes.setLength(length);
+        length = newLength;
     }
 
-    /** Empties the block, and frees the room of a large record. */
+    /** Appends as many of {@code byteCount} bytes as fit, without an entry, and returns their number. */
+    public int appendBytes(byte[] source, int start, int byteCount) {
+        int copiedBytes = Math.min(byteCount, MAX_BYTES - length);
+        System.arraycopy(source, start, bytes, length, copiedBytes);
+        length += copiedBytes;
+        return copiedBytes;
+    }
+
     public void clear() {
-        if (bytes.getArray().length > MAX_KEPT_BYTES) {
-            bytes = new ByteWriter();
-        }
         setSize(0, 0);
     }
 }

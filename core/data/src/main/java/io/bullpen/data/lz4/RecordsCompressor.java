@@ -44,11 +44,14 @@ public final class RecordsCompressor {
         output.setLength(0);
         output.writeInt(-records.length());
         int end = records.offset() + records.length();
-        for (int index = records.offset(); index < end; index += block.getLength()) {
-            fillBlock(records.array(), index, end);
-            compressor.compressBlock(block, policy, output);
+        for (int index = records.offset(); index < end; ) {
+            int blockEnd = listRecords(records.array(), index, end);
+            while (index < blockEnd) {
+                index += block.appendBytes(records.array(), index, blockEnd - index);
+                compressor.compressBlock(block, policy, output);
+                block.clear();
+            }
         }
-        block.clear();
         ByteSlice compressed = ByteSlice.of(output.toSlice().copyBytes());
         output = output.getLength() > MAX_KEPT_BYTES ? new ByteWriter() : output;
         return compressed;
@@ -58,7 +61,8 @@ public final class RecordsCompressor {
         return records.length() > Integer.BYTES && ByteReader.getInt(records.array(), records.offset()) < 0;
     }
 
-    private void fillBlock(byte[] source, int start, int end) {
+    /** Gives the block the entries of the next records that fit it, or of one large record, and returns the index after those. */
+    private int listRecords(byte[] source, int start, int end) {
         int[] entries = block.getEntries();
         int count = 0;
         int length = 0;
@@ -71,8 +75,7 @@ public final class RecordsCompressor {
             entries[count++] = RecordBlock.toEntry(body, source[start + body]);
             length = recordEnd;
         }
-        block.clear();
-        System.arraycopy(source, start, block.reserveBytes(length), 0, length);
-        block.setSize(count, length);
+        block.setSize(count, 0);
+ return start + length;
     }
 }

@@ -41,7 +41,7 @@ final class SequenceWriter {
      * bytes after the block.
      */
     int writeBlock(RecordBlock block, MatchFinder matches, int segmentCount, byte[] target, int firstIndex) {
-        byte[] source = block.reserveBytes(0);
+        byte[] source = block.getBytes();
         targetIndex = firstIndex;
         literalStart = 0;
         int segment = writeShortSequences(source, matches.masks, matches.locations, 0, segmentCount, target);

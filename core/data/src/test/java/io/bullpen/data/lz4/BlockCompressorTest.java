@@ -80,7 +80,7 @@ class BlockCompressorTest {
     private static RecordBlock fillBlock(int maxBytes, Supplier<byte[]> records) {
         RecordBlock block = new RecordBlock();
         for (byte[] record = records.get(); block.getLength() + record.length <= maxBytes; record = records.get()) {
-            System.arraycopy(record, 0, block.reserveBytes(record.length), block.getLength(), record.length);
+            System.arraycopy(record, 0, block.getBytes(), block.getLength(), record.length);
             block.getEntries()[block.getRecordCount()] = RecordBlock.toEntry(block.getLength(), (byte) 0);
             block.setSize(block.getRecordCount() + 1, block.getLength() + record.length);
         }
@@ -88,6 +88,6 @@ class BlockCompressorTest {
     }
 
     private static byte[] copyBytes(RecordBlock block) {
-        return Arrays.copyOf(block.reserveBytes(0), block.getLength());
+        return Arrays.copyOf(block.getBytes(), block.getLength());
     }
 }
