@@ -99,7 +99,8 @@ final class BatchBuilder {
     OutgoingBatch buildBatch(ByteSlice record, Format format, BatchSet owner) {
         beginBatch(record.length(), format, owner);
         for (int copiedBytes = 0; copiedBytes < record.length(); finishBlock(format)) {
-            copiedBytes += block.appendBytes(record.array(), record.offset() + copiedBytes, record.length() - copiedBytes);
+            copiedBytes +=
+                    block.appendBytes(record.array(), record.offset() + copiedBytes, record.length() - copiedBytes);
         }
         return finishBatch(1, format, owner);
     }

@@ -30,7 +30,8 @@ public final class BlockCompressor {
         if (length == 0) {
             return;
         }
-        byte[] bytes = target.reserve(Integer.BYTES + LIBRARY.fastCompressor().maxCompressedLength(length) + ByteLines.LINE_BYTES);
+        byte[] bytes = target.reserve(
+                Integer.BYTES + LIBRARY.fastCompressor().maxCompressedLength(length) + ByteLines.LINE_BYTES);
         int index = target.getLength() + Integer.BYTES;
         int compressedLength = block.getRecordCount() < MIN_COMPARED_RECORD_COUNT
                 ? searchMatches(block, bytes, index)

@@ -1,7 +1,6 @@
 package io.bullpen.data.lz4;
 
 import io.bullpen.data.ByteLines;
-import io.bullpen.data.ByteWriter;
 
 /**
  * Consecutive records, or a part of a large one, before their compression, and where each of them starts.

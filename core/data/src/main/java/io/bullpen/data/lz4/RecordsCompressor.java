@@ -76,6 +76,6 @@ public final class RecordsCompressor {
             length = recordEnd;
         }
         block.setSize(count, 0);
- return start + length;
+        return start + length;
     }
 }
