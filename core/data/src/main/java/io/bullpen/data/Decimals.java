@@ -5,6 +5,7 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Exact decimal arithmetic. An operand is the high word, the low word and the scale of a 128-bit two's-complement
@@ -32,6 +33,11 @@ public final class Decimals {
             DOUBLE_POWERS[exponent] = power.doubleValue();
         }
     }
+
+    /** Divides by 10 to the power of the index plus 1. */
+    private static final PowerDivisor[] POWER_DIVISORS = IntStream.rangeClosed(1, MAX_WORD_DIGITS)
+            .mapToObj(digits -> new PowerDivisor(Math.powExact(10L, digits)))
+            .toArray(PowerDivisor[]::new);
 
     private Decimals() {}
 
@@ -65,7 +71,7 @@ public final class Decimals {
         } else if (digits > 0 && canShift(high, low, digits)) {
             storeChecked(shiftHigh(high, low, digits), shiftLow(low, digits), target, row);
         } else if (digits < 0 && -digits <= MAX_WORD_DIGITS) {
-            storeQuotient(high, low, 0, POWER_LOW_WORDS[-digits], target, row);
+            POWER_DIVISORS[-digits - 1].storeQuotient(high, low, target, row);
         } else {
             divide(high, low, scale, 0, 1, 0, target, row);
         }

@@ -1,5 +1,6 @@
 package io.bullpen.planner.sharing;
 
+import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -116,11 +117,14 @@ final class WindowPlanner {
         // Rows that are exchanged anyway cost less than partial aggregates that need an exchange of their own.
         Routing placement = segment.input().placement();
         boolean rowsArePlaced = findExchange(source, segment.input()).isPresent();
+        boolean retainsValues = segment.calls().stream()
+                .anyMatch(call -> call.function().hasTrait(AggregateDefinition.Trait.RETAINS_VALUES));
         return matches.stream()
                 .filter(match -> match.determinesKeys(segment.input().keys()))
                 // A compound key has so many groups that combining them costs more than aggregating the rows again.
-                .filter(match ->
-                        match.keys.equals(segment.keys()) || match.keys.keys().size() <= 1)
+                // So do value sets, of which each fine group would have one.
+                .filter(match -> match.keys.equals(segment.keys())
+                        || (match.keys.keys().size() <= 1 && !retainsValues))
                 .filter(match -> !rowsArePlaced
                         || match.keys.equals(segment.keys())
                         || placement.equals(match.pane.getNode().getProvided().routing()))

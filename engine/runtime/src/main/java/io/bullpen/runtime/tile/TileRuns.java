@@ -8,6 +8,7 @@ import io.bullpen.runtime.MaskKernels;
 import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.Runs;
 import io.bullpen.runtime.state.KeyTable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -25,9 +26,9 @@ public final class TileRuns {
     private final BoundColumns keyColumns;
     private final Supplier<Bounds> bounds;
     private final Supplier<Vector[]> runKeys;
-    private final Supplier<int[]> runIdBuffer;
-    private final Supplier<int[]> rowIdBuffer;
-    private final Supplier<IdSources> idSources;
+
+    /** Operators with stored keys and those with partial aggregates take turns, and have different tables. */
+    private final Supplier<List<KeyIds>> idsByTable;
 
     private static final class Bounds {
         final long[] firstRows = new long[RowMask.countWords(Vector.BATCH_CAPACITY)];
@@ -36,13 +37,16 @@ public final class TileRuns {
         int count;
     }
 
-    /** The tables to which the contents of the ID buffers refer in the current batch. */
-    private static final class IdSources {
-        @Nullable
-        KeyTable runTable;
+    /** The IDs of the current batch in one table. */
+    private final class KeyIds {
+        final Supplier<int[]> runIds = scope.getBorrower().bindIndexArray();
+        final Supplier<int[]> rowIds = scope.getBorrower().bindIndexArray();
 
         @Nullable
-        KeyTable rowTable;
+        KeyTable table;
+
+        boolean hasRunIds;
+        boolean hasRowIds;
     }
 
     private TileRuns(BatchScope scope, List<? extends Expression> keys) {
@@ -55,9 +59,11 @@ public final class TileRuns {
                 .toList();
         Vector[] gathered = new Vector[keys.size()];
         runKeys = scope.cachePerBatch(() -> gatherRunKeys(keyBuffers, gathered));
-        runIdBuffer = scope.getBorrower().bindIndexArray();
-        rowIdBuffer = scope.getBorrower().bindIndexArray();
-        idSources = scope.cachePerBatch(IdSources::new);
+        List<KeyIds> reused = new ArrayList<>();
+        idsByTable = scope.cachePerBatch(() -> {
+            reused.forEach(ids -> ids.table = null);
+            return reused;
+        });
     }
 
     /** Returns the one instance of {@code scope} for {@code keys}. Without keys, a batch is one run. */
@@ -89,29 +95,29 @@ public final class TileRuns {
         return runKeys.get();
     }
 
-    /** Returns the ID of each run's key in {@code table}, and adds new keys. A call with another table overwrites the array. */
+    /** Returns the ID of each run's key in {@code table}, and adds new keys. */
     public int[] readRunKeyIds(KeyTable table) {
-        IdSources sources = idSources.get();
-        if (!table.equals(sources.runTable)) {
-            table.internKeys(readRunKeys(), readRunCount(), runIdBuffer.get());
-            sources.runTable = table;
+        KeyIds ids = findKeyIds(table);
+        if (!ids.hasRunIds) {
+            table.internKeys(readRunKeys(), readRunCount(), ids.runIds.get());
+            ids.hasRunIds = true;
         }
-        return runIdBuffer.get();
+        return ids.runIds.get();
     }
 
     /** Is {@link #readRunKeyIds} with one element per row. */
     public int[] readRowKeyIds(KeyTable table) {
-        IdSources sources = idSources.get();
-        if (!table.equals(sources.rowTable)) {
+        KeyIds ids = findKeyIds(table);
+        if (!ids.hasRowIds) {
             // Gathering the keys of very short runs costs more than looking up their further rows.
-            if (!table.equals(sources.runTable) && 2 * readRunCount() > scope.getRowCount()) {
-                table.internKeys(keyColumns.readVectors(), scope.getRowCount(), rowIdBuffer.get());
+            if (!ids.hasRunIds && 2 * readRunCount() > scope.getRowCount()) {
+                table.internKeys(keyColumns.readVectors(), scope.getRowCount(), ids.rowIds.get());
             } else {
-                expandToRows(readRunKeyIds(table), rowIdBuffer.get());
+                expandToRows(readRunKeyIds(table), ids.rowIds.get());
             }
-            sources.rowTable = table;
+            ids.hasRowIds = true;
         }
-        return rowIdBuffer.get();
+        return ids.rowIds.get();
     }
 
     /** Writes the element of each run in {@code runValues} to the elements of its rows in {@code rowValues}. */
@@ -127,6 +133,25 @@ public final class TileRuns {
         for (int row = 0, run = -1; row < rowCount; row++) {
             run += (int) (runs.firstRows[row >> 6] >>> row) & 1;
             rowValues[row] = runValues[run];
+        }
+    }
+
+    /** Returns the element of {@code table}, which is a new one at its first use in a batch. */
+    private KeyIds findKeyIds(KeyTable table) {
+        List<KeyIds> all = idsByTable.get();
+        for (int index = 0; ; index++) {
+            if (index == all.size()) {
+                all.add(new KeyIds());
+            }
+            KeyIds ids = all.get(index);
+            if (ids.table == null) {
+                ids.table = table;
+                ids.hasRunIds = false;
+                ids.hasRowIds = false;
+            }
+            if (table.equals(ids.table)) {
+                return ids;
+            }
         }
     }
 
