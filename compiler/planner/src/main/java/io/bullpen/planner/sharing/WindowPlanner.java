@@ -123,8 +123,8 @@ final class WindowPlanner {
                 .filter(match -> match.determinesKeys(segment.input().keys()))
                 // A compound key has so many groups that combining them costs more than aggregating the rows again.
                 // So do value sets, of which each fine group would have one.
-                .filter(match -> match.keys.equals(segment.keys())
-                        || (match.keys.keys().size() <= 1 && !retainsValues))
+                .filter(match ->
+                        match.keys.equals(segment.keys()) || (match.keys.keys().size() <= 1 && !retainsValues))
                 .filter(match -> !rowsArePlaced
                         || match.keys.equals(segment.keys())
                         || placement.equals(match.pane.getNode().getProvided().routing()))

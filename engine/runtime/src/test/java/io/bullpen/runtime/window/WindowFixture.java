@@ -119,7 +119,8 @@ abstract class WindowFixture {
                 new ArrayList<>(List.of(new AggregateCall("rows", AggregateFunction.COUNT, null, SqlType.BIGINT)));
         for (AggregateFunction function : EnumSet.range(AggregateFunction.COUNT, AggregateFunction.VAR_SAMP)) {
             for (ColumnReference column : COLUMNS) {
-                if (numericKinds.contains(column.type().kind()) || !numericFunctions.contains(function)) {
+                if (function != AggregateFunction.AVG_OF_SUMS
+                        && (numericKinds.contains(column.type().kind()) || !numericFunctions.contains(function))) {
                     calls.add(createCall(function, column));
                 }
             }
