@@ -97,7 +97,7 @@ interface BackendMessage {
     }
 
     static BackendMessage ofCopyData(String line) {
-        return of('d', body -> body.writeCharSequence(line, StandardCharsets.UTF_8));
+        return of('d', body -> body.writeBytes(line.getBytes(StandardCharsets.UTF_8)));
     }
 
     static BackendMessage ofNotice(String message) {

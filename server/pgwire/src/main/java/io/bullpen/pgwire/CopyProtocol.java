@@ -53,7 +53,7 @@ final class CopyProtocol {
         List<String> lines;
         do {
             channel.flush();
-            lines = copy.lines().readBatch();
+            lines = copy.lines().readBatch(channel.createReceiver(BackendMessage::ofCopyData));
             for (String line : lines) {
                 channel.awaitCapacity();
                 channel.write(BackendMessage.ofCopyData(line));

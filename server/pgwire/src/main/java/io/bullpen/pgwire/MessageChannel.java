@@ -1,5 +1,9 @@
 package io.bullpen.pgwire;
 
+import io.bullpen.session.value.BatchReceiver;
+import java.util.function.Function;
+import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
 import io.bullpen.data.QueryException;
 import io.bullpen.session.Cancellation;
 import io.bullpen.session.StatementMemory;
@@ -116,6 +120,31 @@ final class MessageChannel extends SimpleChannelInboundHandler<FrontendMessage> 
             incompleteWriteCount.incrementAndGet();
             sendOutput(writeListener);
         }
+    }
+
+    /** Returns a receiver that sends each element from the event loop. The caller must have flushed, and must wait meanwhile. */
+    <T> BatchReceiver<T> createReceiver(Function<T, BackendMessage> encoder) {
+        return new BatchReceiver<>() {
+            @Override
+            public void execute(Runnable action) {
+                try {
+                    socket.eventLoop().execute(action);
+                } catch (RejectedExecutionException _) {
+                    failSession(new ConnectionClosedException());
+                }
+            }
+
+            @Override
+            public boolean hasCapacity() {
+                return socket.isWritable();
+            }
+
+            @Override
+            public void receiveBatch(List<T> batch) {
+                batch.forEach(element -> write(encoder.apply(element)));
+                flush();
+            }
+        };
     }
 
     void flushAndClose() {

@@ -1,5 +1,7 @@
 package io.bullpen.session;
 
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 import io.bullpen.data.Column;
 import io.bullpen.session.rows.CopyFormat;
 import io.bullpen.session.value.ResultCursor;
@@ -18,9 +20,13 @@ final class CopyOutput {
         return Execution.withoutRows(() -> {
             Result.Rows result = (Result.Rows) source.action().execute();
             ResultCursor<String> lines = result.cursor()
-                    .mapBatches(rows -> rows.stream()
-                            .map(row -> format.formatRow(columns, row))
-                            .toList());
+                    .mapBatches(rows -> {
+ List<String> batch = new ArrayList<>(rows.size());
+ for (List<@Nullable Object> row : rows) {
+   batch.add(format.formatRow(columns, row));
+ }
+ return batch;
+});
             return new Result.CopyOut(columns.size(), header, lines);
         });
     }

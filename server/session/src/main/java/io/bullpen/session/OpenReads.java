@@ -1,5 +1,6 @@
 package io.bullpen.session;
 
+import io.bullpen.session.value.BatchReceiver;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.QueryException;
 import io.bullpen.lifecycle.access.ReadAccess;
@@ -25,13 +26,26 @@ final class OpenReads {
         return new ResultCursor<>() {
             @Override
             public List<T> readBatch() throws InterruptedException {
+                return guardRead(source);
+            }
+
+            @Override
+            public List<T> readBatch(BatchReceiver<T> receiver) throws InterruptedException {
+                return guardRead(() -> source.readBatch(receiver.composeWith(this::checkBatch)));
+            }
+
+            private List<T> guardRead(ResultCursor<T> read) throws InterruptedException {
                 List<T> batch;
                 beginRead(access);
                 try {
-                    batch = source.readBatch();
+                    batch = read.readBatch();
                 } finally {
                     endRead();
                 }
+                return checkBatch(batch);
+            }
+
+            private List<T> checkBatch(List<T> batch) {
                 checkPermitted();
                 return batch;
             }

@@ -95,6 +95,17 @@ public final class FeedCursor implements AutoCloseable {
         }
     }
 
+    /** Is {@link #awaitRows} without blocking, for a cursor that {@link #hasReachedTarget}. Returns false if there may be more rows already. */
+    boolean beginWait(Runnable wakeAction) {
+        return feed.getWaiters().beginWait(waiter, target, wakeAction);
+    }
+
+    /** Follows each {@link #beginWait} that has returned true. */
+    void finishWait() {
+        feed.getWaiters().finishWait(waiter, offsets);
+        waiter.checkFailure();
+    }
+
     @Override
     public void close() {
         if (!closed) {

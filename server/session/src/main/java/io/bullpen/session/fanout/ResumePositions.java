@@ -17,7 +17,9 @@ import java.util.regex.Pattern;
 final class ResumePositions {
     private static final Pattern POSITION = Pattern.compile("[0-9a-f]{8}(?:-[0-9]{1,18})++");
 
-    private final Topic topic;
+    private static final int TYPICAL_OFFSET_LENGTH = 12;
+
+private final Topic topic;
     private final String prefix;
 
     /** {@code schemaVersion} changes when the earlier records of {@code topic} become unreadable. A {@code firstVersionId} of 0 gives the prefix of earlier releases. */
@@ -31,7 +33,7 @@ final class ResumePositions {
     }
 
     String formatPosition(long[] offsets) {
-        StringBuilder text = new StringBuilder(prefix);
+        StringBuilder text = new StringBuilder(prefix.length() + TYPICAL_OFFSET_LENGTH * offsets.length).append(prefix);
         for (long offset : offsets) {
             text.append('-').append(offset);
         }

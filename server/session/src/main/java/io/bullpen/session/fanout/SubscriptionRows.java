@@ -1,5 +1,6 @@
 package io.bullpen.session.fanout;
 
+import io.bullpen.session.value.BatchReceiver;
 import io.bullpen.data.QueryException;
 import io.bullpen.session.value.MemoryCharge;
 import io.bullpen.session.value.ReadBudget;
@@ -55,14 +56,28 @@ public final class SubscriptionRows implements ResultCursor<List<@Nullable Objec
         return rows;
     }
 
+    /** Only a filter by keys alone bounds the time that a batch takes from the other users of the receiver's thread. */
+    @Override
+    public List<List<@Nullable Object>> readBatch(BatchReceiver<List<@Nullable Object>> receiver) throws InterruptedException {
+        if (filter.keys() == null || filter.remainder() != null) {
+            return readBatch();
+        }
+        List<List<@Nullable Object>> rows = List.of();
+        while (rows.isEmpty() && !closed) {
+            if (cursor.hasReachedTarget()) {
+                new RowRelay(cursor, this::takeRows, receiver).relayRows();
+            }
+            rows = pollBatch(0);
+        }
+        return rows;
+    }
+
     /** Returns the next rows. If there are none, it waits up to {@code timeoutNanos} for them, and returns an empty list. */
     List<List<@Nullable Object>> pollBatch(long timeoutNanos) throws InterruptedException {
         if (Thread.interrupted()) {
             throw new InterruptedException();
         }
-        releaseBatch();
-        List<List<@Nullable Object>> rows = new ArrayList<>();
-        cursor.visitRows((chunk, row) -> addRow(chunk.readRow(row), rows));
+        List<List<@Nullable Object>> rows = takeRows();
         if (rows.isEmpty()) {
             cursor.awaitRows(timeoutNanos);
         } else if (batchBytes >= MIN_BATCH_BYTES) {
@@ -95,6 +110,13 @@ public final class SubscriptionRows implements ResultCursor<List<@Nullable Objec
             budget.releaseBytes(baseBytes);
             cursor.close();
         }
+    }
+
+    private List<List<@Nullable Object>> takeRows() {
+        releaseBatch();
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        cursor.visitRows((chunk, row) -> addRow(chunk.readRow(row), rows));
+        return rows;
     }
 
     private boolean addRow(List<@Nullable Object> row, List<List<@Nullable Object>> rows) {

@@ -46,7 +46,10 @@ final class WaitingCursors {
     static final class Waiter {
         private final @Nullable KeyFilter filter;
         private final boolean followsEveryFetch;
-        private volatile @Nullable Thread thread;
+        
+        /** Is null unless the cursor waits. */
+        private volatile @Nullable Runnable wakeAction;
+
         private long[] skippedOffsets = {};
         private @Nullable QueryException failure;
 
@@ -54,6 +57,13 @@ final class WaitingCursors {
         Waiter(@Nullable KeyFilter filter, boolean followsEveryFetch) {
             this.filter = filter;
             this.followsEveryFetch = followsEveryFetch;
+        }
+
+        /** Throws the failure that has ended the last wait, if any. */
+        void checkFailure() {
+            if (failure != null) {
+                throw failure;
+            }
         }
     }
 
@@ -125,21 +135,13 @@ final class WaitingCursors {
      * Raises {@code offsets} past the chunks that arrive meanwhile without such a row.
      */
     void awaitChunks(Waiter waiter, Tail seen, long[] offsets, long timeoutNanos) throws InterruptedException {
-        lock.lock();
-        try {
-            if (!tail.equals(seen)) {
-                return;
-            }
-            waiter.thread = Thread.currentThread();
-            waiter.failure = null;
-            waitingCount++;
-            demand.signal();
-        } finally {
-            lock.unlock();
+        Thread thread = Thread.currentThread();
+        if (!beginWait(waiter, seen, () -> LockSupport.unpark(thread))) {
+            return;
         }
         long startNanos = System.nanoTime();
         for (long remainingNanos = timeoutNanos;
-                waiter.thread != null
+                waiter.wakeAction != null
                         && remainingNanos > 0
                         && !Thread.currentThread().isInterrupted();
                 remainingNanos = timeoutNanos - (System.nanoTime() - startNanos)) {
@@ -149,16 +151,36 @@ final class WaitingCursors {
                 LockSupport.parkNanos(this, remainingNanos);
             }
         }
-        if (waiter.thread != null) {
-            runLocked(() -> endWait(waiter, new ArrayList<>()));
-        }
-        raiseOffsets(offsets, waiter.skippedOffsets);
+        finishWait(waiter, offsets);
         if (Thread.interrupted()) {
             throw new InterruptedException();
         }
-        if (waiter.failure != null) {
-            throw waiter.failure;
+        waiter.checkFailure();
+    }
+
+    /** Makes the feed run {@code wakeAction} once it has a row for {@code waiter}. Returns false instead if {@code seen} is no longer the tail. */
+    boolean beginWait(Waiter waiter, Tail seen, Runnable wakeAction) {
+        lock.lock();
+        try {
+            if (!tail.equals(seen)) {
+                return false;
+            }
+            waiter.wakeAction = wakeAction;
+            waiter.failure = null;
+            waitingCount++;
+            demand.signal();
+            return true;
+        } finally {
+            lock.unlock();
         }
+    }
+
+    /** Ends the last {@link #beginWait}, and raises {@code offsets} past the chunks that have arrived without a row for {@code waiter}. */
+    void finishWait(Waiter waiter, long[] offsets) {
+        if (waiter.wakeAction != null) {
+            runLocked(() -> endWait(waiter, new ArrayList<>()));
+        }
+        raiseOffsets(offsets, waiter.skippedOffsets);
     }
 
     /** Blocks until a cursor waits, and returns the offsets from which the feed must read. */
@@ -176,7 +198,7 @@ final class WaitingCursors {
 
     /** Moves the tail past {@code chunks}, and wakes the cursors that have rows in them. */
     void publishChunks(List<CachedChunk> chunks, Tail reached) {
-        List<Thread> woken = new ArrayList<>();
+        List<Runnable> woken = new ArrayList<>();
         runLocked(() -> {
             for (Waiter waiter : unfilteredWaiters) {
                 if (waiter.followsEveryFetch || !chunks.isEmpty()) {
@@ -190,7 +212,7 @@ final class WaitingCursors {
             });
             tail = advanceTail(chunks, reached);
         });
-        woken.forEach(LockSupport::unpark);
+        woken.forEach(Runnable::run);
     }
 
     /**
@@ -198,15 +220,15 @@ final class WaitingCursors {
      * starts another fetch.
      */
     void failWaiters(QueryException failure, long[] failedOffsets, boolean isEndOfQuery) {
-        List<Thread> woken = new ArrayList<>();
+        List<Runnable> woken = new ArrayList<>();
         runLocked(() -> Stream.concat(unfilteredWaiters.stream(), filteredWaiters.stream())
-                .filter(waiter -> waiter.thread != null && Arrays.equals(failedOffsets, tail.offsets()))
+                .filter(waiter -> waiter.wakeAction != null && Arrays.equals(failedOffsets, tail.offsets()))
                 .filter(waiter -> !(isEndOfQuery && waiter.followsEveryFetch))
                 .forEach(waiter -> {
                     waiter.failure = failure;
                     endWait(waiter, woken);
                 }));
-        woken.forEach(LockSupport::unpark);
+        woken.forEach(Runnable::run);
     }
 
     /** The tail may have been raised or lowered during the fetch. */
@@ -225,7 +247,7 @@ final class WaitingCursors {
     }
 
     private void dispatchChunk(
-            CachedChunk chunk, int columnIndex, Long2ObjectOpenHashMap<List<Waiter>> waitersByTag, List<Thread> woken) {
+            CachedChunk chunk, int columnIndex, Long2ObjectOpenHashMap<List<Waiter>> waitersByTag, List<Runnable> woken) {
         if (chunk.getRows().getRowCount() > 0) {
             chunk.getChains(columnIndex)
                     .forEachTag(
@@ -233,13 +255,13 @@ final class WaitingCursors {
         }
     }
 
-    private void endWait(Waiter waiter, List<Thread> woken) {
-        Thread thread = waiter.thread;
-        if (thread != null) {
+    private void endWait(Waiter waiter, List<Runnable> woken) {
+        Runnable wakeAction = waiter.wakeAction;
+        if (wakeAction != null) {
             waiter.skippedOffsets = tail.offsets();
-            waiter.thread = null;
+            waiter.wakeAction = null;
             waitingCount--;
-            woken.add(thread);
+            woken.add(wakeAction);
         }
     }
 

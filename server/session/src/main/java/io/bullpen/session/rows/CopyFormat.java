@@ -1,5 +1,8 @@
 package io.bullpen.session.rows;
 
+import java.math.BigDecimal;
+import java.util.stream.IntStream;
+import java.util.Objects;
 import io.bullpen.data.Column;
 import io.bullpen.sql.CopyOptions;
 import io.bullpen.sql.ValueText;
@@ -16,6 +19,9 @@ public final class CopyFormat {
     /** The characters that never need an escape, by their codes. */
     private final boolean[] plainCharacters = new boolean[128];
 
+    /** True if no exact number or time needs an escape. */
+    private final boolean hasPlainNumbers;
+
     public CopyFormat(CopyOptions options) {
         this.options = options;
         for (char character = ' '; character <= '~'; character++) {
@@ -24,7 +30,8 @@ public final class CopyFormat {
                     && character != options.quote()
                     && character != options.escape();
         }
-        CSVFormat.Builder builder = CSVFormat.POSTGRESQL_TEXT.builder();
+        hasPlainNumbers = isPlain("0123456789-.: ");
+ CSVFormat.Builder builder = CSVFormat.POSTGRESQL_TEXT.builder();
         if (options.csv()) {
             // In this quote mode, a quoted field is never NULL.
             builder.setQuote(options.quote())
@@ -42,16 +49,12 @@ public final class CopyFormat {
     }
 
     public String formatRow(List<Column> columns, List<@Nullable Object> row) {
-        @Nullable String[] fields = new String[row.size()];
-        boolean isPlain = true;
-        for (int index = 0; index < fields.length; index++) {
-            Object value = row.get(index);
-            if (value != null) {
-                fields[index] = ValueText.formatValue(value, columns.get(index).type());
-            }
-            isPlain = isPlain && isPlain(fields[index]);
-        }
-        return isPlain ? formatPlainLine(fields) : formatLine(fields);
+        String line = tryFormatPlainRow(columns, row);
+        return line != null
+                ? line
+                : formatLine(IntStream.range(0, row.size())
+                        .mapToObj(index -> row.get(index) == null ? null : ValueText.formatValue(Objects.requireNonNull(row.get(index)), columns.get(index).type()))
+                        .toArray());
     }
 
     CSVFormat getCsvFormat() {
@@ -62,24 +65,26 @@ public final class CopyFormat {
         return format.format(fields) + "\n";
     }
 
-    /** Is {@link #formatLine} for fields without special characters, without the printer and the copy of the format that the library creates for each line. */
-    private String formatPlainLine(@Nullable String[] fields) {
-        StringBuilder line = new StringBuilder(16 * fields.length);
-        for (int index = 0; index < fields.length; index++) {
-            if (options.csv()) {
-                line.append(options.quote()).append(fields[index]).append(options.quote());
-            } else {
-                line.append(fields[index]);
+    /** Returns null if a field is NULL or has a special character. It avoids the printer and the copy of the format that the library creates for each line. */
+    private @Nullable String tryFormatPlainRow(List<Column> columns, List<@Nullable Object> row) {
+        StringBuilder line = new StringBuilder(16 * row.size());
+        for (int index = 0; index < row.size(); index++) {
+            Object value = row.get(index);
+            String field = value == null ? null : ValueText.formatValue(value, columns.get(index).type());
+            if (field == null || !((hasPlainNumbers && (value instanceof Long || value instanceof BigDecimal)) || isPlain(field))) {
+                return null;
             }
-            line.append(index + 1 < fields.length ? options.delimiter() : '\n');
+            if (options.csv()) {
+                line.append(options.quote()).append(field).append(options.quote());
+            } else {
+                line.append(field);
+            }
+            line.append(index + 1 < row.size() ? options.delimiter() : '\n');
         }
         return line.toString();
     }
 
-    private boolean isPlain(@Nullable String field) {
-        if (field == null) {
-            return false;
-        }
+    private boolean isPlain(String field) {
         for (int index = 0; index < field.length(); index++) {
             char character = field.charAt(index);
             if (character >= plainCharacters.length || !plainCharacters[character]) {

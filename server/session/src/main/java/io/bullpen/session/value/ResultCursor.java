@@ -38,6 +38,11 @@ public interface ResultCursor<T> extends AutoCloseable {
     /** Blocks until at least one element is available, or returns an empty list at the end of the sequence. */
     List<T> readBatch() throws InterruptedException;
 
+    /** Is {@link #readBatch()}, but {@code receiver} may get any number of batches before the returned one. That saves two thread switches each. */
+    default List<T> readBatch(BatchReceiver<T> receiver) throws InterruptedException {
+        return readBatch();
+    }
+
     /** Returns a cursor over the transformed batches, which may have fewer elements or none. It owns this cursor. */
     default <R> ResultCursor<R> mapBatches(Function<List<T>, List<R>> transformation) {
         ResultCursor<T> source = this;
@@ -51,6 +56,16 @@ public interface ResultCursor<T> extends AutoCloseable {
                     }
                 }
                 return List.of();
+            }
+
+            @Override
+            public List<R> readBatch(BatchReceiver<R> receiver) throws InterruptedException {
+                List<T> batch = source.readBatch(receiver.composeWith(transformation));
+                if (batch.isEmpty()) {
+                    return List.of();
+                }
+                List<R> result = transformation.apply(batch);
+                return result.isEmpty() ? readBatch() : result;
             }
 
             @Override
