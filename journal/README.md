@@ -105,6 +105,8 @@ One file per design decision, with the options, their measurements and the wrong
 - [Settings that work or fail, and sessions that end](session-settings.md)
 - [Credentials and authorization](credentials.md)
 - [Read permissions and ceilings](permissions.md)
+- [Ordinary SQL, and ranges on the workers](range-scans.md)
+- [Estimating a query before it runs](admission.md)
 - [The console and the audit](console-and-audit.md)
 - [Applying and testing SQL files](apply-and-test.md)
 - [Indexes](indexes.md)

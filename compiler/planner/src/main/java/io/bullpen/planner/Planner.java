@@ -10,6 +10,8 @@ import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.planner.cost.ResourceEstimate;
+import io.bullpen.planner.cost.ResourceEstimator;
 import io.bullpen.planner.cost.RowEstimator;
 import io.bullpen.planner.cost.StreamStatistics;
 import io.bullpen.planner.sharing.PlanBuilder;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The entry points of the planner. Each is a pure function of its arguments. */
@@ -81,6 +84,15 @@ public final class Planner {
                         forced,
                         new PlanningContext(plan.findStream(), running, PlanChoices.NONE, StreamStatistics.ASSUMED))
                 .strategy();
+    }
+
+    /** Returns what {@code plan} needs if it shares nothing, unless the rate of one of its streams is unknown. */
+    public static Optional<ResourceEstimate> estimateResources(
+            LogicalPlan plan, Function<StreamTable, StreamStatistics> statisticsByStream) {
+        Strategy strategy = plan.getTimeRequirements().mergesInputs() ? Strategy.KEY : Strategy.SINGLE;
+        return ResourceEstimator.estimatePlan(
+                buildPlan(plan.findStream(), List.of(StrategyChooser.createCandidate(plan, strategy))),
+                statisticsByStream);
     }
 
     /** Returns the default partition count on a stream without statistics. */

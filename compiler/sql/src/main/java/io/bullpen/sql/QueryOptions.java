@@ -10,6 +10,7 @@ import io.bullpen.sql.lexer.TokenCursor;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -34,6 +35,9 @@ public record QueryOptions(
     public static final QueryOptions DEFAULT =
             new QueryOptions(null, null, null, null, null, QueryLimits.DEFAULT, Collections.emptySortedMap());
 
+    /** The options that apply to one statement, and are not stored with the query. */
+    public static final Set<String> STATEMENT_NAMES = Set.of("state", "admission");
+
     private static final List<String> NAMES = List.of(
             "topic",
             "format",
@@ -43,7 +47,8 @@ public record QueryOptions(
             "retention",
             "max-state",
             "max-output-rate",
-            "state");
+            "state",
+            "admission");
     private static final List<String> RESUME_NAMES = List.of("start", "max-state", "max-output-rate");
     private static final Pattern SIZE = Pattern.compile("([1-9]\\d{0,5}) *([KMGT]?B)");
     private static final List<String> SIZE_UNITS = List.of("B", "KB", "MB", "GB", "TB");
@@ -63,6 +68,11 @@ public record QueryOptions(
     /** Returns true if a replacement is to begin with empty state. */
     public boolean discardsState() {
         return written.containsKey("state");
+    }
+
+    /** Returns true if the query is to be created although it is not expected to fit. */
+    public boolean forcesAdmission() {
+        return written.containsKey("admission");
     }
 
     public QueryOptions withWritten(SortedMap<String, String> newWritten) {
@@ -93,6 +103,10 @@ public record QueryOptions(
                 "state",
                 text -> text.equalsIgnoreCase("empty") ? text : null,
                 "'empty', or omit the option to keep the state");
+        var _ = options.findValue(
+                "admission",
+                text -> text.equalsIgnoreCase("force") ? text : null,
+                "'force', or omit the option to refuse a query that cannot fit");
         var _ = options.findTopic();
         Token partitions = options.findToken("partitions");
         return new QueryOptions(

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Predicts distinct counts from how many values of a sample occur once, twice, and so on. */
 final class FrequencyProfile {
     private static final double MIN_SCALE = 1e-6;
+    private static final int MIN_FREQUENT_COUNT = 16;
 
     private final SortedMap<Integer, Integer> valueCountsByFrequency = new TreeMap<>();
     private final int sampleSize;
@@ -40,6 +41,13 @@ final class FrequencyProfile {
         return seenCount == sampleSize
                 ? null
                 : seenCount + countValues(1) * (countValues(1) - 1) / (2 * (countValues(2) + 1));
+    }
+
+    /** Returns the probability that two rows have the same value, counting only the frequent values. */
+    double estimateMatchProbability() {
+        return valueCountsByFrequency.tailMap(MIN_FREQUENT_COUNT).entrySet().stream()
+                .mapToDouble(entry -> entry.getValue() * Math.pow((double) entry.getKey() / sampleSize, 2))
+                .sum();
     }
 
     private double interpolateCount(double rowCount) {

@@ -100,7 +100,8 @@ public final class SampleAnalyzer {
                 rowCount ->
                         Math.max(values.estimateDistinctCount(rowCount), readerValues.estimateDistinctCount(rowCount)),
                 findBusiestShare(rows, row -> KeyGroups.getOwner(KeyGroups.fromHash(hashes[row]), taskCount)),
-                findBusiestShare(rows, row -> readerTasks[row]));
+                findBusiestShare(rows, row -> readerTasks[row]),
+                values.estimateMatchProbability());
     }
 
     private double findBusiestShare(BitSet rows, IntUnaryOperator taskOfRow) {

@@ -1,12 +1,9 @@
 package io.bullpen.pgwire;
 
-import io.bullpen.session.value.BatchReceiver;
-import java.util.function.Function;
-import java.util.List;
-import java.util.concurrent.RejectedExecutionException;
 import io.bullpen.data.QueryException;
 import io.bullpen.session.Cancellation;
 import io.bullpen.session.StatementMemory;
+import io.bullpen.session.value.BatchReceiver;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -14,8 +11,11 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -135,7 +135,12 @@ final class Portal implements AutoCloseable {
             if (pendingRows.isEmpty()) {
                 // The cursor may block indefinitely, so the client first receives the earlier rows.
                 channel.flush();
-                pendingRows.addAll(rowLimit > NO_ROW_LIMIT ? rows.cursor().readBatch() : rows.cursor().readBatch(channel.createReceiver(row -> BackendMessage.ofDataRow(format, row))));
+                pendingRows.addAll(
+                        rowLimit > NO_ROW_LIMIT
+                                ? rows.cursor().readBatch()
+                                : rows.cursor()
+                                        .readBatch(
+                                                channel.createReceiver(row -> BackendMessage.ofDataRow(format, row))));
             }
             if (pendingRows.isEmpty()) {
                 return complete(new Result.Completion("SELECT " + rowCount));

@@ -1,9 +1,9 @@
 package io.bullpen.session;
 
-import io.bullpen.session.value.BatchReceiver;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.QueryException;
 import io.bullpen.lifecycle.access.ReadAccess;
+import io.bullpen.session.value.BatchReceiver;
 import io.bullpen.session.value.ResultCursor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -45,7 +45,7 @@ record PlanningCommands(ClusterControl control, StreamSampler sampler) {
         access.checkTables(plan);
         return new Execution(QueryExplanation.COLUMNS, () -> {
             ensureSample(catalog, plan);
-            return toResult(QueryExplanation.explainSelect(control, catalog, statement, plan));
+            return toResult(QueryExplanation.explainSelect(control, catalog, statement, plan, access.getUserName()));
         });
     }
 

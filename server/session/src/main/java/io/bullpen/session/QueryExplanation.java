@@ -7,6 +7,7 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.data.Column;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.lifecycle.access.QueryAdmission;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.lookup.GroupChooser;
 import io.bullpen.lifecycle.lookup.PlanningContexts;
@@ -24,6 +25,7 @@ import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** {@code EXPLAIN}: the planner's text, one row per line. */
@@ -38,7 +40,7 @@ final class QueryExplanation {
 
     /** Explains the plan that {@code CREATE QUERY} would choose now. */
     static ResultTable explainSelect(
-            ClusterControl control, Catalog catalog, Statement.Explain statement, LogicalPlan plan) {
+            ClusterControl control, Catalog catalog, Statement.Explain statement, LogicalPlan plan, String user) {
         QueryGroup group = GroupChooser.DEFAULT.chooseGroup(
                 catalog, plan, control.getStatus().countActiveThreads());
         PlanningContext context = PlanningContexts.forNewQuery(control, catalog, plan, group);
@@ -46,9 +48,10 @@ final class QueryExplanation {
         long startNanos = Objects.requireNonNullElse(statement.options().startNanos(), Long.MIN_VALUE);
         return ResultTable.ofLines(
                 COLUMN_NAME,
-                Planner.explainQuery(draft.toQuery(catalog.nextId(), startNanos), context, Map.of())
-                        .lines()
-                        .toList());
+                addFigures(
+                        Planner.explainQuery(draft.toQuery(catalog.nextId(), startNanos), context, Map.of()),
+                        new QueryAdmission(control, catalog, user)
+                                .describeQuery(plan, statement.options().limits())));
     }
 
     static ResultTable explainQuery(ClusterControl control, Catalog catalog, QueryEntry entry) {
@@ -74,10 +77,18 @@ final class QueryExplanation {
                         Collectors.mapping(
                                 Map.Entry::getValue,
                                 Collectors.collectingAndThen(Collectors.toList(), QueryExplanation::formatProfiles))));
-        return Planner.explainQuery(
-                        entry.query(), PlanningContexts.forRecordedQuery(control, catalog, entry), actualsByNodeId)
-                .lines()
-                .toList();
+        return addFigures(
+                Planner.explainQuery(
+                        entry.query(), PlanningContexts.forRecordedQuery(control, catalog, entry), actualsByNodeId),
+                new QueryAdmission(control, catalog, entry.owner())
+                        .describeQuery(entry.query().plan(), entry.limits()));
+    }
+
+    /** Returns the lines of {@code planText}, with the expected {@code figures} after the strategy. */
+    private static List<String> addFigures(String planText, Optional<String> figures) {
+        List<String> lines = new ArrayList<>(planText.lines().toList());
+        lines.add(1, "Expected: " + figures.orElse("unknown, because a stream has too few records to show its rate"));
+        return lines;
     }
 
     private static String formatProfiles(List<OperatorProfile> tasks) {

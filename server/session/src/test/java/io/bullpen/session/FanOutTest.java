@@ -9,6 +9,7 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.session.fanout.ResultFeeds;
 import io.bullpen.session.index.Indexes;
+import io.bullpen.session.value.BatchReceiver;
 import io.bullpen.session.value.ReadBudget;
 import io.bullpen.session.value.ResultCursor;
 import io.bullpen.sql.SqlText;
@@ -18,9 +19,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -128,6 +132,55 @@ class FanOutTest extends LiveFixture {
                 appendResults(0, 1);
                 assertThat(listValues(later.readBatch())).containsExactly(0L);
             }
+        }
+    }
+
+    /** The receiver often has no capacity, so the rows alternate between its thread and that of the cursor. */
+    @Test
+    void relaysEveryRowOnceAndInOrder() throws Exception {
+        int rowCount = 5000;
+        List<List<Object>> received = new CopyOnWriteArrayList<>();
+        AtomicInteger relayedCount = new AtomicInteger();
+        try (ExecutorService eventLoop = Executors.newSingleThreadExecutor();
+                var rows = openRows(engine, "SUBSCRIBE q WHERE symbol IN ('S1', 'S2', 'S3')")) {
+            Random random = new Random(1);
+            var receiver = new BatchReceiver<List<Object>>() {
+                @Override
+                public void execute(Runnable action) {
+                    eventLoop.execute(action);
+                }
+
+                @Override
+                public boolean hasCapacity() {
+                    return random.nextInt(3) > 0;
+                }
+
+                @Override
+                public void receiveBatch(List<List<Object>> batch) {
+                    relayedCount.addAndGet(batch.size());
+                    received.addAll(batch);
+                }
+            };
+            FutureTask<Void> reading = new FutureTask<>(() -> {
+                while (true) {
+                    received.addAll(rows.readBatch(receiver));
+                }
+            });
+            Thread reader = Thread.startVirtualThread(reading);
+            for (int start = 0; start < rowCount; start += 100) {
+                appendResults(start, start + 100);
+                Thread.sleep(5);
+            }
+            List<Long> expected = listExpected(rowCount, Set.of(1, 2, 3));
+            while (received.size() < expected.size()) {
+                Thread.sleep(10);
+            }
+            reader.interrupt();
+
+            assertThatThrownBy(reading::get).hasCauseInstanceOf(InterruptedException.class);
+            assertThat(listValues(received).stream().collect(Collectors.groupingBy(value -> value % KEY_COUNT)))
+                    .isEqualTo(expected.stream().collect(Collectors.groupingBy(value -> value % KEY_COUNT)));
+            assertThat(relayedCount).hasPositiveValue();
         }
     }
 

@@ -107,7 +107,11 @@ public final class CostModel {
     private final Map<String, Long> newColumnCountsByNodeId = new HashMap<>();
 
     public CostModel(PhysicalPlan plan, StreamStatistics statistics) {
-        estimator = new RowEstimator(plan, statistics);
+        this(plan, statistics, new RowEstimator(plan, statistics));
+    }
+
+    CostModel(PhysicalPlan plan, StreamStatistics statistics, RowEstimator estimator) {
+        this.estimator = estimator;
         taskCount = statistics.taskCount();
         plan.nodes().forEach(this::collectSlicedNode);
         collectSharedWork(plan);

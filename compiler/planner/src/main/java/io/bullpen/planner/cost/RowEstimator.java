@@ -25,7 +25,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Predicts the rows of every node of a plan, and how they are spread over tasks. */
 public final class RowEstimator {
@@ -36,6 +38,9 @@ public final class RowEstimator {
     /** A join without a bound is priced as it is after a minute. */
     private static final double MAX_JOIN_SPAN_NANOS = 60e9;
 
+    /** Stands for no rows, and keeps ratios defined. */
+    private static final double MIN_SELECTIVITY = 1e-18;
+
     /** The multiple of a task's fair share above which frequent keys are assumed to be split. */
     private static final double MAX_UNSPLIT_LOAD = 1.4;
     /** The part of a greater excess that remains, as the cost of splitting. */
@@ -44,9 +49,22 @@ public final class RowEstimator {
     private final StreamStatistics statistics;
     private final List<Expression> sourceColumns;
     private final int readerCount;
+    private final @Nullable Bound bound;
     private final Map<String, RowEstimate> estimatesByNodeId = new HashMap<>();
 
+    /**
+     * Replaces the typical values that the choice of a plan assumes.
+     *
+     * @param upper true if a condition that the sample cannot decide passes all rows, and false if it passes none
+     */
+    record Bound(boolean upper, Function<StreamTable, StreamStatistics> statisticsByStream) {}
+
     public RowEstimator(PhysicalPlan plan, StreamStatistics statistics) {
+        this(plan, statistics, null);
+    }
+
+    RowEstimator(PhysicalPlan plan, StreamStatistics statistics, @Nullable Bound bound) {
+        this.bound = bound;
         this.statistics = statistics;
         StreamTable table = ((PhysicalOperator.Scan) plan.nodes().getFirst().operator()).table();
         SourcePartitioning partitioning = table.partitioning();
@@ -70,9 +88,7 @@ public final class RowEstimator {
 
     /** The statistics describe the first scan. Any other stream is assumed to have its rate, and is described no further. */
     RowEstimate getInput(PhysicalNode node) {
-        List<RowEstimate> inputs = node.inputIds().stream()
-                .map(id -> Objects.requireNonNull(estimatesByNodeId.get(id)))
-                .toList();
+        List<RowEstimate> inputs = listInputs(node);
         return inputs.size() == 1
                 ? inputs.getFirst()
                 : new RowEstimate(
@@ -107,8 +123,50 @@ public final class RowEstimator {
         return statistics.eventsPerSecond() * (double) spanNanos / 1e9;
     }
 
+    List<RowEstimate> listInputs(PhysicalNode node) {
+        return node.inputIds().stream()
+                .map(id -> Objects.requireNonNull(estimatesByNodeId.get(id)))
+                .toList();
+    }
+
+    /** Returns the pairs per event that the join of {@code node} examines. */
+    double countPairs(PhysicalNode node, PhysicalOperator.Join join) {
+        RowEstimate left = listInputs(node).getFirst();
+        RowEstimate right = listInputs(node).getLast();
+        if (join.range().asOf() || !join.rangeCalls().isEmpty()) {
+            return left.rowsPerEvent();
+        }
+        long spanNanos = (long) Math.min(
+                (double) join.range().upperNanos() - (double) join.range().lowerNanos(),
+                (double) ResourceEstimator.HORIZON_NANOS);
+        if (right.groups() != null) {
+            return left.rowsPerEvent()
+                    * (1 + (double) spanNanos / (double) right.groups().periodNanos());
+        }
+        double probability =
+                Math.sqrt(describeKeys(left.sample(), join.listInputKeys(0)).matchProbability()
+                        * describeKeys(right.sample(), join.listInputKeys(1)).matchProbability());
+        boolean isUpper = bound != null && bound.upper();
+        double rareProbability = isUpper ? 1 / Math.max(1, countGroups(right, join.listInputKeys(1), spanNanos)) : 0;
+        return left.rowsPerEvent()
+                * Math.max(
+                        isUpper ? 1 : 0,
+                        right.rowsPerEvent() * countEvents(spanNanos) * Math.max(probability, rareProbability));
+    }
+
     private RowEstimate estimateOutput(PhysicalNode node, RowEstimate input) {
         return switch (node.operator()) {
+            case PhysicalOperator.Scan scan
+            when bound != null -> {
+                StreamStatistics own = bound.statisticsByStream().apply(scan.table());
+                yield input.selectRows(own.eventsPerSecond() / statistics.eventsPerSecond(), own.sample());
+            }
+            case PhysicalOperator.Join join
+            when bound != null -> {
+                double leftRows = join.outer() ? listInputs(node).getFirst().rowsPerEvent() : 0;
+                double pairs = countPairs(node, join) * boundSelectivity(join.condition(), bound);
+                yield input.selectRows(Math.max(leftRows, pairs) / input.rowsPerEvent(), RowSample.NONE);
+            }
             case PhysicalOperator.Filter filter -> applyFilter(filter, input);
             case PhysicalOperator.LookupJoin join -> applySelection(join, input, 1);
             case PhysicalOperator.Exchange exchange -> applyExchange(exchange, input);
@@ -157,9 +215,7 @@ public final class RowEstimator {
 
     /** The matches of a left row grow with the rate, so the pairs grow with its square. */
     private double estimateJoinRows(PhysicalNode node, PhysicalOperator.Join join) {
-        List<RowEstimate> inputs = node.inputIds().stream()
-                .map(id -> Objects.requireNonNull(estimatesByNodeId.get(id)))
-                .toList();
+        List<RowEstimate> inputs = listInputs(node);
         double leftRows = inputs.getFirst().rowsPerEvent()
                 * (join.demands().isEmpty()
                         ? 1
@@ -191,7 +247,10 @@ public final class RowEstimator {
     private RowEstimate applyFilter(PhysicalOperator.Filter filter, RowEstimate input) {
         RowEstimate rows = input;
         for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
-            rows = applySelection(new PhysicalOperator.Filter(conjunct), rows, assumeSelectivity(conjunct));
+            rows = applySelection(
+                    new PhysicalOperator.Filter(conjunct),
+                    rows,
+                    bound == null ? assumeSelectivity(conjunct) : boundSelectivity(conjunct, bound));
         }
         return rows;
     }
@@ -285,6 +344,10 @@ public final class RowEstimator {
         return sample.describeKeys(keys)
                 .orElseGet(() ->
                         KeyDistribution.createUniform(keys.isEmpty() ? 1 : ASSUMED_KEY_COUNT, statistics.taskCount()));
+    }
+
+    private static double boundSelectivity(Expression predicate, Bound bound) {
+        return bound.upper() || predicate instanceof Literal || assumeSelectivity(predicate) == 1 ? 1 : MIN_SELECTIVITY;
     }
 
     private static double assumeSelectivity(Expression predicate) {

@@ -19,6 +19,11 @@ public record StreamStatistics(int taskCount, double eventsPerSecond, int sample
         return new StreamStatistics(taskCount, ASSUMED_EVENTS_PER_SECOND, 0, RowSample.NONE);
     }
 
+    /** Returns false if {@code eventsPerSecond} is assumed. */
+    public boolean hasSampledRate() {
+        return sampledRowCount > 0 && eventsPerSecond != ASSUMED_EVENTS_PER_SECOND;
+    }
+
     /** Returns these statistics at no less than the assumed rate, because the sample may be from a quiet hour. */
     public StreamStatistics toPeakRate() {
         return new StreamStatistics(

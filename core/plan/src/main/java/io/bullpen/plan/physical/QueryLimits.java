@@ -13,4 +13,5 @@ public record QueryLimits(
         @Stored("maxStateBytes") @Nullable Long maxStateBytes,
         @Stored("maxOutputRate") @Nullable Long maxOutputRate) {
     public static final QueryLimits DEFAULT = new QueryLimits(null, null);
+    public static final long DEFAULT_MAX_OUTPUT_RATE = 50_000_000;
 }

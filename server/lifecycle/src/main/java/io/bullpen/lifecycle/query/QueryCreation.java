@@ -10,6 +10,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
+import io.bullpen.lifecycle.access.QueryAdmission;
 import io.bullpen.lifecycle.access.QueryCeilings;
 import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
@@ -22,6 +23,7 @@ import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dependents;
 import io.bullpen.lifecycle.transaction.SessionUser;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.Definition;
 import io.bullpen.planner.PlanningContext;
@@ -115,10 +117,14 @@ public final class QueryCreation {
                         statement.name(), existing.owner(), statement.query().text(), plan.columns()));
         int groupNumber = CatalogLookup.getDataflow(context.catalog(), existing).groupNumber();
         return preparePlanning(plan, QueryGroup.of(plan, groupNumber))
-                .thenCompose(planning -> QueryDraft.planQuery(
-                                statement.name(), statement.query(), statement.options(), plan, planning)
-                        .withOutputOf(existing.query())
-                        .registerSchema(context, existing.topic()))
+                .thenCompose(planning -> {
+                    QueryDraft draft = QueryDraft.planQuery(
+                            statement.name(), statement.query(), statement.options(), plan, planning);
+                    if (!plan.equals(stored)) {
+                        checkAdmission(draft, existing.owner(), existing.limits());
+                    }
+                    return draft.withOutputOf(existing.query()).registerSchema(context, existing.topic());
+                })
                 .thenComposeAsync(
                         draft -> QueryReplacement.replaceQuery(context, existing, draft, tails), context.executor());
     }
@@ -142,6 +148,7 @@ public final class QueryCreation {
                 .thenCompose(planning -> {
                     QueryDraft provisional = QueryDraft.planOutput(
                             statement.name(), statement.query(), statement.options(), plan, planning);
+                    checkAdmission(provisional, owner.name(), QueryLimits.DEFAULT);
                     String chosenTopic = statement.options().findTopic();
                     CompletableFuture<QueryDraft> prepared = chosenTopic == null
                             ? topicRemoval.get().thenApply(_ -> provisional)
@@ -151,6 +158,16 @@ public final class QueryCreation {
                             .thenAcceptAsync(registered -> addQuery(registered, planning), context.executor());
                 })
                 .thenApply(_ -> true);
+    }
+
+    private void checkAdmission(QueryDraft draft, String ownerName, QueryLimits inherited) {
+        new QueryAdmission(context.control(), context.catalog(), ownerName)
+                .checkQuery(
+                        draft.name(),
+                        draft.plan(),
+                        draft.options().overrideLimits(inherited),
+                        draft.options().forcesAdmission(),
+                        context.notices());
     }
 
     private static boolean canShareBatch(QueryDraft earlier, Statement.CreateQuery statement, LogicalPlan plan) {

@@ -20,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -52,7 +51,7 @@ record QueryVersion(
 
     static QueryVersion createFirst(QueryDraft draft, String topic, String owner) {
         SortedMap<String, String> options = new TreeMap<>(draft.options().written());
-        options.remove("state");
+        options.keySet().removeAll(QueryOptions.STATEMENT_NAMES);
         return new QueryVersion(
                 draft,
                 topic,
@@ -128,7 +127,8 @@ record QueryVersion(
     /** Returns the options of {@code old} with {@code overrides}, except those that apply to one statement only. */
     static SortedMap<String, String> inheritOptions(QueryEntry old, QueryOptions overrides) {
         SortedMap<String, String> options = new TreeMap<>(overrides.written());
-        options.keySet().removeAll(Set.of("start", "state"));
+        options.remove("start");
+        options.keySet().removeAll(QueryOptions.STATEMENT_NAMES);
         old.options().forEach((name, value) -> options.putIfAbsent(name, value));
         options.values().removeIf(String::isEmpty);
         return options;

@@ -10,6 +10,7 @@ import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
+import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +30,6 @@ import org.slf4j.LoggerFactory;
 final class QueryLimiter {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryLimiter.class);
     private static final int POLL_MILLIS = 500;
-    private static final long DEFAULT_MAX_OUTPUT_RATE = 50_000_000;
 
     /** The event time over which the output rate is averaged. */
     private static final int RATE_INTERVAL_SECONDS = 10;
@@ -139,7 +139,7 @@ final class QueryLimiter {
                     - baseline.rowCounts().getOrDefault(id, 0L);
             long rate = (long) (rowCount / Math.max(elapsedSeconds, RATE_INTERVAL_SECONDS));
             long limit = Objects.requireNonNullElse(
-                    control.getCatalog().getLimits(entry).maxOutputRate(), DEFAULT_MAX_OUTPUT_RATE);
+                    control.getCatalog().getLimits(entry).maxOutputRate(), QueryLimits.DEFAULT_MAX_OUTPUT_RATE);
             if (rate > limit) {
                 violations.put(
                         id,

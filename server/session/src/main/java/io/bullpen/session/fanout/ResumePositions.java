@@ -19,7 +19,7 @@ final class ResumePositions {
 
     private static final int TYPICAL_OFFSET_LENGTH = 12;
 
-private final Topic topic;
+    private final Topic topic;
     private final String prefix;
 
     /** {@code schemaVersion} changes when the earlier records of {@code topic} become unreadable. A {@code firstVersionId} of 0 gives the prefix of earlier releases. */

@@ -3,8 +3,8 @@ package io.bullpen.session.fanout;
 import io.bullpen.session.value.BatchReceiver;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Lends a cursor that has read all rows to the thread of a {@link BatchReceiver}, for as long as the client keeps up. */
 final class RowRelay {
@@ -19,7 +19,10 @@ final class RowRelay {
     private @Nullable RuntimeException failure;
 
     /** {@code batchSupplier} takes the next rows of {@code cursor} without blocking. */
-    RowRelay(FeedCursor cursor, Supplier<List<List<@Nullable Object>>> batchSupplier, BatchReceiver<List<@Nullable Object>> receiver) {
+    RowRelay(
+            FeedCursor cursor,
+            Supplier<List<List<@Nullable Object>>> batchSupplier,
+            BatchReceiver<List<@Nullable Object>> receiver) {
         this.cursor = cursor;
         this.batchSupplier = batchSupplier;
         this.receiver = receiver;

@@ -1,7 +1,7 @@
 package io.bullpen.session.fanout;
 
-import io.bullpen.session.value.BatchReceiver;
 import io.bullpen.data.QueryException;
+import io.bullpen.session.value.BatchReceiver;
 import io.bullpen.session.value.MemoryCharge;
 import io.bullpen.session.value.ReadBudget;
 import io.bullpen.session.value.ResultCursor;
@@ -58,7 +58,8 @@ public final class SubscriptionRows implements ResultCursor<List<@Nullable Objec
 
     /** Only a filter by keys alone bounds the time that a batch takes from the other users of the receiver's thread. */
     @Override
-    public List<List<@Nullable Object>> readBatch(BatchReceiver<List<@Nullable Object>> receiver) throws InterruptedException {
+    public List<List<@Nullable Object>> readBatch(BatchReceiver<List<@Nullable Object>> receiver)
+            throws InterruptedException {
         if (filter.keys() == null || filter.remainder() != null) {
             return readBatch();
         }

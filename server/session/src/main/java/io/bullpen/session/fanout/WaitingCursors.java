@@ -46,7 +46,7 @@ final class WaitingCursors {
     static final class Waiter {
         private final @Nullable KeyFilter filter;
         private final boolean followsEveryFetch;
-        
+
         /** Is null unless the cursor waits. */
         private volatile @Nullable Runnable wakeAction;
 
@@ -247,7 +247,10 @@ final class WaitingCursors {
     }
 
     private void dispatchChunk(
-            CachedChunk chunk, int columnIndex, Long2ObjectOpenHashMap<List<Waiter>> waitersByTag, List<Runnable> woken) {
+            CachedChunk chunk,
+            int columnIndex,
+            Long2ObjectOpenHashMap<List<Waiter>> waitersByTag,
+            List<Runnable> woken) {
         if (chunk.getRows().getRowCount() > 0) {
             chunk.getChains(columnIndex)
                     .forEachTag(

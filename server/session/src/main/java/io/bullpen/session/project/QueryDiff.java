@@ -69,7 +69,9 @@ final class QueryDiff {
         OptionDiff options = OptionDiff.compareOptions(
                 stored,
                 declared.written(),
-                name -> name.equals("start") ? declared.written().containsKey(name) : !name.equals("state"));
+                name -> name.equals("start")
+                        ? declared.written().containsKey(name)
+                        : !QueryOptions.STATEMENT_NAMES.contains(name));
         for (String name : List.of("topic", "format", "partitions", "retention")) {
             if (stored.containsKey(name) && !declared.written().containsKey(name)) {
                 throw new QueryException(

@@ -1,12 +1,12 @@
 package io.bullpen.session.rows;
 
-import java.math.BigDecimal;
-import java.util.stream.IntStream;
-import java.util.Objects;
 import io.bullpen.data.Column;
 import io.bullpen.sql.CopyOptions;
 import io.bullpen.sql.ValueText;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.QuoteMode;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,7 @@ public final class CopyFormat {
                     && character != options.escape();
         }
         hasPlainNumbers = isPlain("0123456789-.: ");
- CSVFormat.Builder builder = CSVFormat.POSTGRESQL_TEXT.builder();
+        CSVFormat.Builder builder = CSVFormat.POSTGRESQL_TEXT.builder();
         if (options.csv()) {
             // In this quote mode, a quoted field is never NULL.
             builder.setQuote(options.quote())
@@ -53,7 +53,11 @@ public final class CopyFormat {
         return line != null
                 ? line
                 : formatLine(IntStream.range(0, row.size())
-                        .mapToObj(index -> row.get(index) == null ? null : ValueText.formatValue(Objects.requireNonNull(row.get(index)), columns.get(index).type()))
+                        .mapToObj(index -> row.get(index) == null
+                                ? null
+                                : ValueText.formatValue(
+                                        Objects.requireNonNull(row.get(index)),
+                                        columns.get(index).type()))
                         .toArray());
     }
 
@@ -70,8 +74,12 @@ public final class CopyFormat {
         StringBuilder line = new StringBuilder(16 * row.size());
         for (int index = 0; index < row.size(); index++) {
             Object value = row.get(index);
-            String field = value == null ? null : ValueText.formatValue(value, columns.get(index).type());
-            if (field == null || !((hasPlainNumbers && (value instanceof Long || value instanceof BigDecimal)) || isPlain(field))) {
+            String field = value == null
+                    ? null
+                    : ValueText.formatValue(value, columns.get(index).type());
+            if (field == null
+                    || !((hasPlainNumbers && (value instanceof Long || value instanceof BigDecimal))
+                            || isPlain(field))) {
                 return null;
             }
             if (options.csv()) {

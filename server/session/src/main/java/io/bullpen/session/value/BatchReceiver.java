@@ -1,7 +1,7 @@
 package io.bullpen.session.value;
 
-import java.util.function.Function;
 import java.util.List;
+import java.util.function.Function;
 
 /** Takes the batches of a {@link ResultCursor} on a thread of its own, while the cursor's thread waits. No method may block. */
 public interface BatchReceiver<T> {
