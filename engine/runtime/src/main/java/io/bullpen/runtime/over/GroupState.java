@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * which appends it to its own as if it had received their rows.
  *
  * <pre>
- * header: | layout: slice | next key to sweep: varint | for each history: ID: varint | its header: slice |
+ * header: | layout: slice | progress of the sweep: slice | for each history: ID: varint | its header: slice |
  * keys:   | key count: varint | a vector per key column | for each key and structure: parts: slices | null slice |
  * </pre>
  */
@@ -54,12 +55,12 @@ final class GroupState {
                 ? stored.openValueTable(STRING_TABLE, List.of(SqlType.VARCHAR))
                 : null;
         encoder = new ValueEncoder(strings);
-        int nextKeyId = 0;
+        ByteSlice sweep = null;
         Map<Integer, ByteSlice> headersById = new HashMap<>();
         if (stored.getHeader().length() > 0) {
             ByteReader source = new ByteReader(stored.getHeader());
             source.readSlice();
-            nextKeyId = source.readVarintAsInt();
+            sweep = source.readSlice();
             while (source.getRemaining() > 0) {
                 headersById.put(source.readVarintAsInt(), source.readSlice());
             }
@@ -67,7 +68,10 @@ final class GroupState {
         for (GroupLayout.Structure structure : layout.listStructures()) {
             structuresById.put(structure.id, openStructure(structure, headersById.get(structure.id)));
         }
-        sweeper = new KeySweeper(stored, List.copyOf(structuresById.values()), strings, keyTimeoutNanos, nextKeyId);
+        sweeper = new KeySweeper(stored, List.copyOf(structuresById.values()), strings, keyTimeoutNanos);
+        if (sweep != null) {
+            sweeper.readFrom(new ByteReader(sweep));
+        }
     }
 
     /** Returns the layout of those of {@code calls} that {@code header} has. */
@@ -97,20 +101,16 @@ final class GroupState {
 
     /** Writes a header without the formats of the histories, for an empty state that exchanges keys with this one. */
     void writeLayout(ByteWriter target) {
-        ByteWriter section = new ByteWriter();
-        layout.writeTo(section);
-        target.writeSlice(section.toSlice());
-        target.writeVarint(sweeper.getNextKeyId());
+        writeSection(target, layout::writeTo);
+        writeSection(target, sweeper::writeTo);
     }
 
     void writeHeader(ByteWriter target) {
         writeLayout(target);
         structuresById.forEach((id, structure) -> {
             if (structure instanceof RowHistory history) {
-                ByteWriter section = new ByteWriter();
-                history.writeHeader(section);
                 target.writeVarint(id);
-                target.writeSlice(section.toSlice());
+                writeSection(target, history::writeHeader);
             }
         });
     }
@@ -148,6 +148,7 @@ final class GroupState {
         if (!layout.includesLayout(source.layout)) {
             throw new IllegalStateException("two states of one group of OVER operators have different layouts");
         }
+        sweeper.restartTimeouts(keys.targetIds(), keys.size());
         source.structuresById.forEach((id, sourceStructure) -> {
             KeyedStructure structure = getStructure(id, KeyedStructure.class);
             for (int index = 0; index < keys.size(); index++) {
@@ -193,6 +194,12 @@ final class GroupState {
         sweeper.restartTimeouts(keyIds, keyIds.length);
     }
 
+    private static void writeSection(ByteWriter target, Consumer<ByteWriter> writer) {
+        ByteWriter section = new ByteWriter();
+        writer.accept(section);
+        target.writeSlice(section.toSlice());
+    }
+
     private KeyedStructure openStructure(GroupLayout.Structure structure, @Nullable ByteSlice header) {
         String name = Integer.toString(structure.id);
         GroupCall call = structure.getFirstCall();
@@ -224,6 +231,9 @@ final class GroupState {
                                 .reduce(0, Math::max)),
                         calls.stream().mapToLong(GroupCall::getStartNanos).reduce(Long.MAX_VALUE, Math::min)))
                 .toList();
-        return new Retention(lanes, isRange ? history.getMaxPreceding() : -1);
+        return new Retention(
+                lanes,
+                isRange ? history.getMaxPreceding() : -1,
+                history.getFirstCall().getLengthClass() > 0);
     }
 }

@@ -1,10 +1,14 @@
 package io.bullpen.runtime.over;
 
+import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.BufferPool;
+import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.over.block.FrameRows;
 import io.bullpen.runtime.over.block.RowSelection;
+import io.bullpen.runtime.over.block.Tile;
 import io.bullpen.runtime.over.block.ValueArray;
+import io.bullpen.runtime.over.block.ValueBounds;
 import io.bullpen.runtime.over.history.RowBuffer;
 import io.bullpen.runtime.over.history.RowHistory;
 import java.util.ArrayList;
@@ -12,19 +16,20 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Appends the rows of each tile that any lane of one history needs. */
+/** Appends the rows of each tile that any lane of one history needs. Of a long run, a ROWS frame needs only the last. */
 final class HistoryAppender {
     private final RowHistory history;
     private final BufferPool.Borrower borrower;
-
-    /** An element is null for an unused lane. */
-    private final List<@Nullable FrameRows> lanes = new ArrayList<>();
-
-    private final FrameRows rows;
-    private final List<Supplier<ValueArray>> columns = new ArrayList<>();
+    private final Lanes allRows;
+    private final Lanes lastRows;
+    private final List<UnaryOperator<ValueBounds>> bounds = new ArrayList<>();
     private final Supplier<RowBuffer> buffer;
+
+    /** The rows of each lane, which are null for an unused one, and their union with its columns. */
+    private record Lanes(List<@Nullable FrameRows> lanes, FrameRows union, List<Supplier<ValueArray>> columns) {}
 
     HistoryAppender(
             GroupState state,
@@ -33,35 +38,36 @@ final class HistoryAppender {
             BufferPool pool) {
         history = state.getStructure(structure.id, RowHistory.class);
         borrower = pool.createBorrower();
+        List<@Nullable FrameRows> lanes = new ArrayList<>();
+        List<@Nullable FrameRows> cutLanes = new ArrayList<>();
         for (List<GroupCall> calls : state.getLayout().listLanes(structure)) {
-            lanes.add(
-                    calls.isEmpty()
-                            ? null
-                            : FrameRows.uniteRows(
-                                    calls.stream().map(demandedRows).toList(), borrower));
+            int rowCount = history.getRetention().lanes().get(lanes.size()).rowCount();
+            FrameRows rows = calls.isEmpty()
+                    ? null
+                    : FrameRows.uniteRows(calls.stream().map(demandedRows).toList(), borrower);
+            boolean needsAllRows = calls.stream()
+                    .anyMatch(call -> call.getCall().aggregate().function() == AggregateFunction.FIRST_VALUE);
+            lanes.add(rows);
+            cutLanes.add(
+                    rows == null || needsAllRows
+                            ? rows
+                            : rows.filterRows(mask -> keepLastRows(rows.getTile(), rowCount, mask)));
         }
-        rows = FrameRows.uniteRows(lanes.stream().filter(Objects::nonNull).toList(), borrower);
+        allRows = bindLanes(lanes, structure.columns);
+        lastRows = history.getRetention().isRange() ? allRows : bindLanes(cutLanes, structure.columns);
         for (Expression column : structure.columns) {
-            columns.add(column == null ? bindNulls() : rows.bindValues(column));
+            bounds.add(
+                    column == null ? UnaryOperator.identity() : allRows.union().bindBounds(column));
         }
         buffer = borrower.bindBuffer(RowBuffer.class, RowBuffer::new);
     }
 
     void appendTile() {
-        RowSelection selection = rows.readSelection();
-        if (selection.getRowCount() > 0) {
-            ValueArray[] values = new ValueArray[columns.size()];
-            for (int column = 0; column < values.length; column++) {
-                values[column] = columns.get(column).get();
+        if (allRows.union().readSelection().getRowCount() > 0) {
+            for (int column = 0; column < bounds.size(); column++) {
+                history.admitValues(column, bounds.get(column).apply(history.getBounds(column)));
             }
-            buffer.get().reset(values, lanes.size(), selection.getRowCount());
-            for (int lane = 0; lane < lanes.size(); lane++) {
-                FrameRows laneRows = lanes.get(lane);
-                if (laneRows != null) {
-                    buffer.get().loadLane(lane, laneRows.readMask(), selection.getMask());
-                }
-            }
-            history.appendTile(selection, buffer.get());
+            appendRows(allRows.union().getTile().hasLongRuns() ? lastRows : allRows);
         }
         borrower.returnBuffers();
     }
@@ -70,11 +76,53 @@ final class HistoryAppender {
         history.trimKeys();
     }
 
-    private Supplier<ValueArray> bindNulls() {
+    private void appendRows(Lanes rows) {
+        RowSelection selection = rows.union().readSelection();
+        ValueArray[] values = new ValueArray[rows.columns().size()];
+        for (int column = 0; column < values.length; column++) {
+            values[column] = rows.columns().get(column).get();
+        }
+        buffer.get().reset(values, rows.lanes().size(), selection.getRowCount());
+        for (int lane = 0; lane < rows.lanes().size(); lane++) {
+            FrameRows laneRows = rows.lanes().get(lane);
+            if (laneRows != null) {
+                buffer.get().loadLane(lane, laneRows.readMask(), selection.getMask());
+            }
+        }
+        history.appendTile(selection, buffer.get());
+    }
+
+    private Lanes bindLanes(List<@Nullable FrameRows> lanes, List<@Nullable Expression> expressions) {
+        FrameRows union =
+                FrameRows.uniteRows(lanes.stream().filter(Objects::nonNull).toList(), borrower);
+        List<Supplier<ValueArray>> columns = new ArrayList<>();
+        for (Expression column : expressions) {
+            columns.add(column == null ? bindNulls(union) : union.bindValues(column));
+        }
+        return new Lanes(lanes, union, columns);
+    }
+
+    private Supplier<ValueArray> bindNulls(FrameRows rows) {
         Supplier<ValueArray> nulls = borrower.bindBuffer(ValueArray.class, ValueArray::new);
         return () -> {
             nulls.get().fillNulls(rows.readSelection().getRowCount());
             return nulls.get();
         };
+    }
+
+    /** Removes the rows of each run that precede the word of {@code mask} in which its last {@code rowCount} rows begin. */
+    private static void keepLastRows(Tile tile, int rowCount, RowMask mask) {
+        long[] words = mask.getWords();
+        int[] starts = tile.getStarts();
+        for (int run = 0; run < tile.getRunCount(); run++) {
+            int remaining = rowCount;
+            for (int end = starts[run + 1]; end > starts[run]; ) {
+                int count = Math.min(end - starts[run], (end - 1) % Long.SIZE + 1);
+                end -= count;
+                long bits = words[end / Long.SIZE] & (-1L >>> -count << end);
+                words[end / Long.SIZE] ^= remaining > 0 ? 0 : bits;
+                remaining -= Long.bitCount(bits);
+            }
+        }
     }
 }

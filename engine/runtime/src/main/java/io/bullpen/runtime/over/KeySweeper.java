@@ -1,27 +1,37 @@
 package io.bullpen.runtime.over;
 
-import io.bullpen.runtime.over.history.KeySlots;
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteWriter;
 import io.bullpen.runtime.over.history.KeyedStructure;
 import io.bullpen.runtime.state.KeyTable;
 import io.bullpen.runtime.state.OperatorState;
+import io.bullpen.state.Memory;
+import io.bullpen.state.RecordTable;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Visits a few keys after each step, in turn, and frees what they no longer need: those without rows cannot do so themselves. */
+/**
+ * Visits a few keys after each step, in turn, and frees what they no longer need: those without rows cannot do so themselves. A
+ * key that returns must be created again, so the visits are slow until the state has grown by a quarter.
+ */
 final class KeySweeper {
     /** All keys are visited within this many steps. */
-    private static final int MAX_CYCLE_STEPS = 256;
+    private static final int MAX_CYCLE_STEPS = 1024;
 
-    /** This many keys are visited for each record that a step adds, so that expired keys are a bounded share of all. */
-    private static final int VISITS_PER_NEW_RECORD = 4;
+    private static final int FAST_CYCLE_STEPS = 16;
+
+    /** A fast cycle also visits this many keys for each record that a step adds, so that it overtakes any growth. */
+    private static final int VISITS_PER_NEW_RECORD = 8;
 
     private static final int MIN_VISIT_COUNT = 16;
-    private static final int VISITS_PER_RELEASE = 1 << 10;
-    private static final long MIN_COLLECTED_STRING_BYTES = 1 << 20;
+    private static final int KEYS_PER_BATCH = 256;
 
-    /** A slot holds its time XOR this. So a copied key has no time, and its timeout starts when it is visited. */
-    private static final long UNKNOWN_TIME = Long.MAX_VALUE;
+    /** A smaller state is not worth a fast cycle. */
+    private static final long MIN_SWEPT_BYTES = 1 << 17;
+
+    private static final long MIN_COLLECTED_STRING_BYTES = 1 << 20;
 
     private final OperatorState state;
     private final List<KeyedStructure> structures;
@@ -29,86 +39,132 @@ final class KeySweeper {
     private final long timeoutNanos;
 
     /** The end of the step of each key's last row, or null if keys do not time out. */
-    private final @Nullable KeySlots lastTimes;
+    private final @Nullable RecordTable lastTimes;
 
-    private final int[] recordCounts;
-    private long stepEndNanos = UNKNOWN_TIME;
+    private final int[] batchKeyIds = new int[KEYS_PER_BATCH];
+    private long[] addresses = new long[KEYS_PER_BATCH];
+    private long stepEndNanos = Long.MAX_VALUE;
     private long stringLimitBytes = MIN_COLLECTED_STRING_BYTES;
+    private int recordCount;
+
+    /** The first key of the next visit. */
     private int nextKeyId;
 
+    /** The size of the state after the last fast cycle. */
+    private long sweptBytes;
+
+    private int remainingFastVisits;
+
     /** A key without a row for longer than {@code timeoutNanos} never has another. */
-    KeySweeper(
-            OperatorState state,
-            List<KeyedStructure> structures,
-            @Nullable KeyTable strings,
-            long timeoutNanos,
-            int nextKeyId) {
-        this.nextKeyId = nextKeyId;
+    KeySweeper(OperatorState state, List<KeyedStructure> structures, @Nullable KeyTable strings, long timeoutNanos) {
         this.state = state;
         this.structures = structures;
         this.strings = strings;
         this.timeoutNanos = timeoutNanos;
-        lastTimes = timeoutNanos == Long.MAX_VALUE ? null : KeySlots.open(state, "times", /* stored= */ true);
-        recordCounts = structures.stream()
-                .mapToInt(structure -> structure.getRecords().getRecordCount())
-                .toArray();
+        lastTimes = timeoutNanos == Long.MAX_VALUE ? null : state.openTable("times");
+        recordCount = countRecords();
     }
 
-    int getNextKeyId() {
-        return nextKeyId;
+    void writeTo(ByteWriter target) {
+        target.writeVarint(nextKeyId);
+        target.writeVarint(sweptBytes);
+        target.writeVarint(remainingFastVisits);
+    }
+
+    void readFrom(ByteReader source) {
+        nextKeyId = source.readVarintAsInt();
+        sweptBytes = source.readVarint();
+        remainingFastVisits = source.readVarintAsInt();
     }
 
     void beginStep(long endNanos) {
         stepEndNanos = endNanos;
     }
 
+    /** Before the first step, the timeouts start when the keys are visited. */
     void restartTimeouts(int[] keyIds, int count) {
-        for (int index = 0; lastTimes != null && index < count; index++) {
-            lastTimes.setSlot(keyIds[index], stepEndNanos ^ UNKNOWN_TIME);
+        if (lastTimes != null) {
+            addresses = LongArrays.grow(addresses, count, 0);
+            lastTimes.writeRecords(keyIds, count, Long.BYTES, addresses);
+            for (int index = 0; index < count; index++) {
+                Memory.putLong(addresses[index], stepEndNanos);
+            }
         }
     }
 
     void finishStep() {
         List<KeyedStructure> swept =
                 structures.stream().filter(KeyedStructure::needsSweep).toList();
-        int keyLimit = state.getKeys().size();
-        int addedCount = 0;
-        for (int index = 0; index < recordCounts.length; index++) {
-            addedCount =
-                    Math.max(addedCount, structures.get(index).getRecords().getRecordCount() - recordCounts[index]);
-        }
-        long visitCount = swept.isEmpty() && lastTimes == null
-                ? 0
-                : Math.min(
-                        keyLimit,
-                        MIN_VISIT_COUNT + keyLimit / MAX_CYCLE_STEPS + (long) VISITS_PER_NEW_RECORD * addedCount);
-        for (int visit = 1; visit <= visitCount; visit++) {
-            nextKeyId = nextKeyId < keyLimit ? nextKeyId : 0;
-            visitKey(nextKeyId++, swept);
-            if (visit % VISITS_PER_RELEASE == 0) {
-                state.releaseAddresses();
-            }
-        }
-        for (int index = 0; index < recordCounts.length; index++) {
-            recordCounts[index] = structures.get(index).getRecords().getRecordCount();
+        if (!swept.isEmpty() || lastTimes != null) {
+            sweepKeys(swept);
         }
         if (strings != null && strings.getRetainedBytes() > stringLimitBytes) {
             collectStrings(strings);
         }
     }
 
-    private void visitKey(int keyId, List<KeyedStructure> swept) {
+    private void sweepKeys(List<KeyedStructure> swept) {
+        int keyLimit = state.getKeys().size();
+        long byteCount = state.getLiveBytes();
+        sweptBytes = Math.min(sweptBytes, byteCount);
+        if (remainingFastVisits == 0
+                && (byteCount > MIN_SWEPT_BYTES + sweptBytes * 5 / 4
+                        || swept.stream().anyMatch(KeyedStructure::isFragmented))) {
+            remainingFastVisits = keyLimit;
+        }
+        long visitCount = remainingFastVisits == 0
+                ? keyLimit / MAX_CYCLE_STEPS
+                : keyLimit / FAST_CYCLE_STEPS
+                        + (long) VISITS_PER_NEW_RECORD * Math.max(0, countRecords() - recordCount);
+        int count = (int) Math.min(keyLimit, MIN_VISIT_COUNT + visitCount);
+        for (int remaining = count; remaining > 0; remaining -= KEYS_PER_BATCH) {
+            visitKeys(Math.min(remaining, KEYS_PER_BATCH), keyLimit, swept);
+        }
+        if (remainingFastVisits > 0 && count >= remainingFastVisits) {
+            sweptBytes = state.getLiveBytes();
+        }
+        remainingFastVisits = Math.max(0, remainingFastVisits - count);
+        recordCount = countRecords();
+    }
+
+    private void visitKeys(int count, int keyLimit, List<KeyedStructure> swept) {
+        for (int index = 0; index < count; index++) {
+            nextKeyId = nextKeyId < keyLimit ? nextKeyId : 0;
+            batchKeyIds[index] = nextKeyId++;
+        }
         if (lastTimes != null) {
-            long lastNanos = Math.min(lastTimes.getSlot(keyId) ^ UNKNOWN_TIME, stepEndNanos);
-            boolean expired = Long.compareUnsigned(stepEndNanos - lastNanos, timeoutNanos) > 0;
-            lastTimes.setSlot(keyId, expired ? 0 : lastNanos ^ UNKNOWN_TIME);
-            if (expired) {
+            removeTimedOutKeys(lastTimes, count);
+        }
+        for (KeyedStructure structure : swept) {
+            structure.getRecords().readRecords(batchKeyIds, count, addresses);
+            Memory.prefetch(addresses, count, 0);
+            for (int index = 0; index < count; index++) {
+                if (addresses[index] != Memory.ZEROS) {
+                    structure.sweepKey(batchKeyIds[index], addresses[index]);
+                }
+            }
+        }
+        state.releaseAddresses();
+    }
+
+    private void removeTimedOutKeys(RecordTable times, int count) {
+        times.readRecords(batchKeyIds, count, addresses);
+        for (int index = 0; index < count; index++) {
+            int keyId = batchKeyIds[index];
+            long lastNanos = addresses[index] == Memory.ZEROS ? stepEndNanos : Memory.getLong(addresses[index]);
+            if (lastNanos > stepEndNanos) {
+                Memory.putLong(times.writeRecord(keyId, 0), stepEndNanos);
+            } else if (Long.compareUnsigned(stepEndNanos - lastNanos, timeoutNanos) > 0) {
+                times.removeRecord(keyId);
                 structures.forEach(structure -> structure.removeKey(keyId));
             }
         }
-        for (KeyedStructure structure : swept) {
-            structure.sweepKey(keyId);
-        }
+    }
+
+    private int countRecords() {
+        return structures.stream()
+                .mapToInt(structure -> structure.getRecords().getRecordCount())
+                .reduce(0, Math::max);
     }
 
     /** The next limit amortizes the search, and leaves room for the strings of cached states, which it discards. */

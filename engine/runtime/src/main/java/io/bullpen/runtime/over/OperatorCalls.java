@@ -20,7 +20,6 @@ import io.bullpen.runtime.over.function.SlidingSum;
 import io.bullpen.runtime.over.history.CumulativeStates;
 import io.bullpen.runtime.over.history.ExtremeDeques;
 import io.bullpen.runtime.over.history.FrameCursor;
-import io.bullpen.runtime.over.history.KeySlots;
 import io.bullpen.runtime.over.history.RangeCursor;
 import io.bullpen.runtime.over.history.Ranks;
 import io.bullpen.runtime.over.history.RowHistory;
@@ -102,18 +101,11 @@ final class OperatorCalls {
         for (FrameFunction function : functions) {
             byteCount += function.getCacheBytes();
         }
-        for (FrameCursor cursor : cursors.values()) {
-            byteCount += cursor.getSlots().getHeapBytes();
-        }
         return byteCount;
     }
 
     void clearCaches() {
         functions.forEach(FrameFunction::clearCache);
-        cursors.values().stream()
-                .map(FrameCursor::getSlots)
-                .filter(slots -> slots.getHeapBytes() > 0)
-                .forEach(KeySlots::clear);
     }
 
     private int getStructureId(GroupCall call) {
@@ -167,29 +159,24 @@ final class OperatorCalls {
         }
         return SlidingSum.supportsCall(aggregate)
                 ? new SlidingSum(
+                        key + " " + call.getName(),
                         call.getCall(),
                         cursor,
-                        assignment.columns().getFirst(),
-                        name -> openSlots(key + " " + call.getName() + " " + name, call))
+                        assignment.columns().getFirst())
                 : new SlidingAccumulators(call.getCall(), cursor, assignment.columns());
     }
 
     private FrameCursor createCursor(CursorKey key, GroupCall call) {
         var source = new FrameCursor.Source(
+                key.toString(),
                 state.getStructure(key.historyId(), RowHistory.class),
                 key.lane(),
                 key.startNanos(),
-                openSlots(key.toString(), call),
                 demandedRows.apply(call),
                 key.sharesFrames());
         return key.frame().unit() == Frame.Unit.ROWS
                 ? new RowsCursor(source, Math.toIntExact(key.rowLimit()), key.findsFirstRows())
                 : new RangeCursor(source, key.frame(), key.findsFirstRows());
-    }
-
-    /** Without stored slots, a restore would read all rows of the long frames. */
-    private KeySlots openSlots(String name, GroupCall call) {
-        return KeySlots.open(state.getStored(), name, call.demand() == null && call.getLengthClass() > 0);
     }
 
     private Runnable bindDequeAppender(List<GroupCall> calls) {

@@ -53,6 +53,7 @@ final class SnapshotImporter {
     }
 
     void importState() {
+        state.getSweeper().restartTimeouts(snapshot.listKeyIds(), snapshot.listKeyIds().length);
         for (GroupLayout.Structure structure : state.getLayout().listStructures()) {
             for (List<GroupCall> lane : state.getLayout().listLanes(structure)) {
                 List<GroupCall> calls =

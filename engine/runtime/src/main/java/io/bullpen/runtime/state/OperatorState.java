@@ -14,7 +14,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Everything of one operator that a checkpoint stores: a header, a key table and named structures. One thread at a time uses it. */
 public final class OperatorState implements AutoCloseable {
@@ -24,6 +26,7 @@ public final class OperatorState implements AutoCloseable {
     private final Set<String> unopenedNames = new HashSet<>();
     private StoredKeys keys;
     private ByteSlice header;
+    private @Nullable StateSpace cacheSpace;
 
     /** Takes over a reference to each of {@code keys} and {@code space}. */
     public OperatorState(StoredKeys keys, StateSpace space, ByteSlice header) {
@@ -103,30 +106,38 @@ public final class OperatorState implements AutoCloseable {
         return (T) caches.computeIfAbsent(name, _ -> factory.get());
     }
 
+    /** Returns a table that is part of no checkpoint, and so is empty after a restore. It otherwise lasts as long as any structure. */
+    public RecordTable openCacheTable(String name) {
+        if (cacheSpace == null) {
+            cacheSpace = getStore().createSpace();
+        }
+        return cacheSpace.openTable(name);
+    }
+
     public boolean hasStructure(String name) {
         return space.hasStructure(name);
     }
 
     /** Invalidates all addresses in the structures, whose pages can then be evicted. */
     public void releaseAddresses() {
-        space.releaseAddresses();
+        forEachSpace(StateSpace::releaseAddresses);
     }
 
     /** Is {@link #releaseAddresses} after a failure. It throws nothing. */
     public void abandonAddresses() {
-        space.abandonAddresses();
+        forEachSpace(StateSpace::abandonAddresses);
     }
 
     /** Starts to record which structures are opened. */
     public void markStructuresUnopened() {
-        space.markStructuresUnopened();
+        forEachSpace(StateSpace::markStructuresUnopened);
         unopenedNames.addAll(valueTables.keySet());
         unopenedNames.addAll(caches.keySet());
     }
 
     /** Deletes the structures that have not been opened since {@link #markStructuresUnopened}. */
     public void dropUnopenedStructures() {
-        space.dropUnopenedStructures();
+        forEachSpace(StateSpace::dropUnopenedStructures);
         valueTables.keySet().removeAll(unopenedNames);
         caches.keySet().removeAll(unopenedNames);
         unopenedNames.clear();
@@ -141,12 +152,12 @@ public final class OperatorState implements AutoCloseable {
 
     /** Returns the size of the structures, in memory and on disk. */
     public long getLiveBytes() {
-        return space.getLiveBytes();
+        return space.getLiveBytes() + (cacheSpace == null ? 0 : cacheSpace.getLiveBytes());
     }
 
     /** Returns the part of {@link #getLiveBytes} that cannot be evicted. */
     public long getPinnedBytes() {
-        return space.getPinnedBytes();
+        return space.getPinnedBytes() + (cacheSpace == null ? 0 : cacheSpace.getPinnedBytes());
     }
 
     /** Returns the heap of the value tables. */
@@ -160,7 +171,14 @@ public final class OperatorState implements AutoCloseable {
 
     @Override
     public void close() {
-        space.close();
+        forEachSpace(StateSpace::close);
         keys.close();
+    }
+
+    private void forEachSpace(Consumer<StateSpace> action) {
+        action.accept(space);
+        if (cacheSpace != null) {
+            action.accept(cacheSpace);
+        }
     }
 }

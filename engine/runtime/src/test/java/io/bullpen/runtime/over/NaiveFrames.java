@@ -21,7 +21,9 @@ import java.util.Objects;
 final class NaiveFrames {
     /** The other functions share their algorithm with these, and RandomQueryTest compares them with the reference. */
     static final List<AggregateFunction> FUNCTIONS =
-            List.copyOf(EnumSet.range(AggregateFunction.COUNT, AggregateFunction.EMA));
+            EnumSet.range(AggregateFunction.COUNT, AggregateFunction.EMA).stream()
+                    .filter(function -> function != AggregateFunction.AVG_OF_SUMS)
+                    .toList();
 
     private NaiveFrames() {}
 

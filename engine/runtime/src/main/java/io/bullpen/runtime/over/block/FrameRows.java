@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * A subset of each {@link Tile}, such as the rows that pass the filters of one operator. Its mask is valid until the tile ends. Its
@@ -94,6 +95,25 @@ public final class FrameRows {
             Supplier<ValueArray> buffer = borrower.bindBuffer(ValueArray.class, ValueArray::new);
             return getTile().getScope().cachePerBatch(() -> values.readValues(readSelection(), getEncoder(), buffer));
         });
+    }
+
+    /**
+     * Returns a function that extends given bounds to the values of the selection. The other rows of the tile do not extend them, but
+     * all subsets share the test whether they would.
+     */
+    public UnaryOperator<ValueBounds> bindBounds(Expression expression) {
+        TileValues tileValues = Objects.requireNonNull(source.values().get(expression));
+        Supplier<ValueArray> values = bindValues(expression);
+        return known -> {
+            RowSelection selection = readSelection();
+            ValueBounds tileBounds = tileValues.findTileBounds(selection.getRowCount(), getEncoder());
+            return known.uniteWith(
+                    tileBounds != null
+                                    && (selection.isComplete()
+                                            || known.uniteWith(tileBounds).equals(known))
+                            ? tileBounds
+                            : ValueBounds.measureValues(values.get(), selection.getRowCount(), expression.type()));
+        };
     }
 
     /** Is {@link #bindValues} for each of {@code expressions}. */

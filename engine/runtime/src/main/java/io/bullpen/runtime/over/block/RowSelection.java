@@ -1,6 +1,5 @@
 package io.bullpen.runtime.over.block;
 
-import io.bullpen.data.Vector;
 import io.bullpen.runtime.RowMask;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -10,11 +9,7 @@ public final class RowSelection {
     /** From this mean length, a loop per run is faster than one loop over all rows, although each run ends in a misprediction. */
     private static final int MIN_LONG_RUN_LENGTH = 8;
 
-    private final RowMask mask = new RowMask();
-
-    /** For each word of the mask, the number of selected rows before it. */
-    private final int[] ranks = new int[RowMask.countWords(Vector.BATCH_CAPACITY)];
-
+    private final RankedMask ranked = new RankedMask();
     private int[] starts = {};
     private int[] tileRuns = {};
     private int[] keyIds = {};
@@ -28,7 +23,7 @@ public final class RowSelection {
 
     /** Selects the rows of {@code tile} that are in {@code words}, which has the layout of a {@link RowMask}. */
     public void selectRows(Tile tile, long[] words) {
-        mask.copyFrom(words, tile.getRowCount());
+        rowCount = ranked.copyFrom(words, tile.getRowCount());
         starts = IntArrays.grow(starts, tile.getRunCount() + 1, 0);
         tileRuns = IntArrays.grow(tileRuns, tile.getRunCount(), 0);
         keyIds = IntArrays.grow(keyIds, tile.getRunCount(), 0);
@@ -38,7 +33,7 @@ public final class RowSelection {
         int rank = 0;
         int run = 0;
         long carry = 0;
-        for (int word = 0, wordCount = mask.getWordCount(); word < wordCount; word++) {
+        for (int word = 0, wordCount = getMask().getWordCount(); word < wordCount; word++) {
             // An addition carries the first row of each run across the unselected rows that follow it.
             long selected = words[word];
             long first = firstRows[word];
@@ -53,11 +48,9 @@ public final class RowSelection {
                 tileRuns[run] = tileRun;
                 keyIds[run++] = tileKeyIds[tileRun];
             }
-            ranks[word] = rank;
             rank += Long.bitCount(selected);
         }
         starts[run] = rank;
-        rowCount = rank;
         runCount = run;
         complete = rank == tile.getRowCount();
         hasTileRows = false;
@@ -65,7 +58,7 @@ public final class RowSelection {
     }
 
     public RowMask getMask() {
-        return mask;
+        return ranked.getMask();
     }
 
     public int getRowCount() {
@@ -107,14 +100,14 @@ public final class RowSelection {
         if (!hasTileRows) {
             hasTileRows = true;
             tileRows = IntArrays.grow(tileRows, rowCount + Long.SIZE, 0);
-            mask.listRows(tileRows);
+            getMask().listRows(tileRows);
         }
         return tileRows;
     }
 
     /** Returns the number of selected rows before {@code tileRow}. */
     public int countRowsBefore(int tileRow) {
-        return ranks[tileRow >> 6] + Long.bitCount(mask.getWords()[tileRow >> 6] & ~(-1L << tileRow));
+        return ranked.countRowsBefore(tileRow);
     }
 
     public int[] getRunsByRow() {

@@ -11,6 +11,8 @@ import java.util.List;
 
 /** The current batch before the filters of a group's operators, and its runs. A key has at most one run in it. */
 public final class Tile {
+    private static final int MIN_LONG_RUN_LENGTH = 128;
+
     private final BatchScope scope;
     private final TileRuns runs;
 
@@ -56,6 +58,11 @@ public final class Tile {
 
     public int getRunCount() {
         return runCount;
+    }
+
+    /** Returns true if runs are so long that a history receives only the last rows of each. */
+    public boolean hasLongRuns() {
+        return getRowCount() >= MIN_LONG_RUN_LENGTH * runCount;
     }
 
     /** Returns the first row of each run, followed by the row count. */

@@ -18,6 +18,7 @@ public final class TileValues {
     private final Tile tile;
     private final ColumnReader column;
     private final Supplier<ValueArray> tileBuffer;
+    private final Supplier<ValueBounds> tileBounds;
     private final BufferPool.Borrower borrower;
     private final Supplier<Vector> gatherBuffer;
     private final BatchConsumer evaluation;
@@ -33,6 +34,9 @@ public final class TileValues {
         this.tile = tile;
         column = tile.getScope().bind(expression);
         tileBuffer = tile.getScope().getBorrower().bindBuffer(ValueArray.class, ValueArray::new);
+        tileBounds = tile.getScope()
+                .cachePerBatch(
+                        () -> ValueBounds.measureValues(tileBuffer.get(), tile.getRowCount(), expression.type()));
         borrower = tile.getScope().getPool().createBorrower();
         gatherBuffer = borrower.bindVector(expression.type());
         evaluation = guard.apply(this::evaluateRows);
@@ -41,19 +45,29 @@ public final class TileValues {
     /** Returns the values of {@code selection}, in {@code buffer} or in a read-only array that is valid until the tile ends. */
     ValueArray readValues(RowSelection selection, ValueEncoder encoder, Supplier<ValueArray> buffer) {
         int count = selection.getRowCount();
-        if (encodedTileNumber != tile.getNumber()) {
-            if (count * MAX_TILE_ROWS_PER_ROW < tile.getRowCount()) {
-                encodeRows(selection.getTileRows(), count, encoder, buffer.get());
-                return buffer.get();
-            }
-            encodeRows(null, tile.getRowCount(), encoder, tileBuffer.get());
-            encodedTileNumber = tile.getNumber();
+        if (!tryEncodeTile(count, encoder)) {
+            encodeRows(selection.getTileRows(), count, encoder, buffer.get());
+            return buffer.get();
         }
         if (selection.isComplete()) {
             return tileBuffer.get();
         }
         buffer.get().gatherValues(tileBuffer.get(), selection.getTileRows(), count);
         return buffer.get();
+    }
+
+    /** Returns the bounds of all rows of the tile, or null if it is not worth encoding for {@code neededCount} of them. */
+    @Nullable
+    ValueBounds findTileBounds(int neededCount, ValueEncoder encoder) {
+        return tryEncodeTile(neededCount, encoder) ? tileBounds.get() : null;
+    }
+
+    private boolean tryEncodeTile(int neededCount, ValueEncoder encoder) {
+        if (encodedTileNumber != tile.getNumber() && neededCount * MAX_TILE_ROWS_PER_ROW >= tile.getRowCount()) {
+            encodeRows(null, tile.getRowCount(), encoder, tileBuffer.get());
+            encodedTileNumber = tile.getNumber();
+        }
+        return encodedTileNumber == tile.getNumber();
     }
 
     private void encodeRows(int @Nullable [] rows, int count, ValueEncoder encoder, ValueArray target) {

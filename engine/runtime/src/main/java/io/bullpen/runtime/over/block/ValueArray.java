@@ -110,6 +110,17 @@ public final class ValueArray {
         }
     }
 
+    /** Overwrites {@code count} values with those of {@code source}, which is wide only if this array is. */
+    public void copyValues(ValueArray source, int sourceIndex, int index, int count) {
+        System.arraycopy(source.words, sourceIndex, words, index, count);
+        if (source.wide) {
+            System.arraycopy(source.highWords, sourceIndex, highWords, index, count);
+        }
+        for (int i = index; wide && !source.wide && i < index + count; i++) {
+            highWords[i] = extendWord(words[i]);
+        }
+    }
+
     public void fillNulls(int count) {
         reset(count, false);
         Arrays.fill(words, 0, count, NULL_WORD);

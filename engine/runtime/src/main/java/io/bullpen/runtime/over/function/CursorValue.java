@@ -15,6 +15,7 @@ public final class CursorValue extends FrameFunction {
     private final AggregateFunction function;
     private final FrameCursor cursor;
     private final List<Integer> columns;
+    private final Supplier<ValueArray[]> arguments;
     private final Supplier<Vector> resultBuffer;
     private final BufferPool.Borrower scratchBorrower;
     private final Supplier<ValueArray> valueBuffer;
@@ -25,6 +26,7 @@ public final class CursorValue extends FrameFunction {
         function = call.function();
         this.cursor = cursor;
         this.columns = columns;
+        arguments = rows.bindAllValues(call.listInputs());
         resultBuffer = rows.getBorrower().bindVector(call.type());
         scratchBorrower = rows.createScratchBorrower();
         valueBuffer = scratchBorrower.bindBuffer(ValueArray.class, ValueArray::new);
@@ -46,7 +48,7 @@ public final class CursorValue extends FrameFunction {
             return () -> results;
         }
         if (function == AggregateFunction.LAG) {
-            cursor.readLeavingValues(columns.getFirst(), valueBuffer.get());
+            cursor.readLeavingValues(columns.getFirst(), arguments.get()[0], valueBuffer.get());
         } else {
             cursor.readFirstValues(columns.getFirst(), valueBuffer.get());
         }

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.over.function;
 
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
@@ -12,16 +13,14 @@ import io.bullpen.runtime.over.block.EstimateBuffer;
 import io.bullpen.runtime.over.block.RowSelection;
 import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.runtime.over.history.FrameCursor;
-import io.bullpen.runtime.over.history.KeySlots;
-import io.bullpen.runtime.over.sum.FrameSum;
+import io.bullpen.runtime.over.history.RowHistory;
+import io.bullpen.runtime.over.history.SlotTable;
 import io.bullpen.runtime.over.sum.SumDigits;
 import io.bullpen.runtime.over.sum.SumFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,14 +29,11 @@ import org.jspecify.annotations.Nullable;
  * pass computes what each row changes, and another adds those changes up. Sums are divided and rounded only when they are read.
  */
 public final class SlidingSum extends FrameFunction {
-    /** A slot holds its digit XOR this, so that the 0 of a key without a sum is a digit that hardly any frame has. */
-    private static final long NO_SUM = Long.MIN_VALUE;
-
+    private final String name;
     private final OverCall call;
     private final Expression argument;
     private final FrameCursor cursor;
     private final int column;
-    private final Function<String, KeySlots> slotFactory;
     private final Supplier<ValueArray> values;
     private final Supplier<SumDigits> sumBuffer;
     private final BufferPool.Borrower scratchBorrower;
@@ -45,25 +41,23 @@ public final class SlidingSum extends FrameFunction {
     private final Results results;
 
     /** Is null, and {@code fallback} is not, once no format can hold the values. */
-    private @Nullable SumFormat format;
+    private @Nullable SumSlots slots;
 
     private @Nullable SlidingAccumulators fallback;
-    private KeySlots[] digitSlots = {};
 
     private static final class Scratch {
         final SumDigits digits = new SumDigits();
         final SumDigits runSums = new SumDigits();
         final ValueArray values = new ValueArray();
-        long[] addresses = {};
     }
 
-    /** {@code slotFactory} opens slots under a name that is unique within this call and cursor. */
-    public SlidingSum(OverCall call, FrameCursor cursor, int column, Function<String, KeySlots> slotFactory) {
+    /** {@code name} determines the call and its cursor among those of the history in all plans. */
+    public SlidingSum(String name, OverCall call, FrameCursor cursor, int column) {
         super(cursor.getRows());
+        this.name = name;
         this.call = call;
         this.cursor = cursor;
         this.column = column;
-        this.slotFactory = slotFactory;
         argument = Objects.requireNonNull(call.aggregate().argument());
         values = rows.bindValues(argument);
         sumBuffer = rows.getBorrower().bindBuffer(SumDigits.class, SumDigits::new);
@@ -71,6 +65,7 @@ public final class SlidingSum extends FrameFunction {
         scratchBuffer = scratchBorrower.bindBuffer(Scratch.class, Scratch::new);
         results = new Results();
         updateFormat();
+        cursor.getHistory().addGrowthListener(this::updateFormat);
     }
 
     public static boolean supportsCall(AggregateCall call) {
@@ -81,16 +76,11 @@ public final class SlidingSum extends FrameFunction {
 
     @Override
     public long getCacheBytes() {
-        long byteCount = fallback == null ? 0 : fallback.getCacheBytes();
-        for (KeySlots slots : digitSlots) {
-            byteCount += slots.getHeapBytes();
-        }
-        return byteCount;
+        return fallback == null ? 0 : fallback.getCacheBytes();
     }
 
     @Override
     public void clearCache() {
-        Arrays.stream(digitSlots).filter(slots -> slots.getHeapBytes() > 0).forEach(KeySlots::clear);
         if (fallback != null) {
             fallback.clearCache();
         }
@@ -98,119 +88,101 @@ public final class SlidingSum extends FrameFunction {
 
     @Override
     ColumnReader computeResults() {
-        updateFormat();
         if (fallback != null) {
             return fallback.computeResults();
         }
-        computeSums(Objects.requireNonNull(format));
+        computeSums(Objects.requireNonNull(slots));
         results.discardResults();
         return results;
     }
 
     @Override
     void skipResults() {
-        updateFormat();
         if (fallback != null) {
             fallback.skipResults();
         } else {
-            computeSums(Objects.requireNonNull(format));
+            computeSums(Objects.requireNonNull(slots));
         }
     }
 
-    /** Follows the growth of the values and the frames. Sums of integers are converted, and others are computed again. */
+    /** Follows the growth of the values and the frames. */
     private void updateFormat() {
-        SumFormat previous = format;
-        format = fallback != null
-                ? null
-                : SumFormat.chooseFormat(
-                        call.aggregate().function(),
-                        argument.type(),
-                        cursor.getHistory().getBounds(column),
-                        Math.max(1, cursor.getMaxSize()));
-        if (fallback != null || (format != null && format.equals(previous))) {
+        if (fallback != null) {
             return;
         }
-        KeySlots[] previousSlots = digitSlots;
-        digitSlots = new KeySlots[format == null ? 0 : format.getDigitCount()];
-        Arrays.setAll(digitSlots, digit -> slotFactory.apply(format + " " + digit));
+        RowHistory history = cursor.getHistory();
+        SumFormat format = SumFormat.chooseFormat(
+                call.aggregate().function(),
+                argument.type(),
+                history.getBounds(column),
+                Math.max(1, cursor.getMaxSize()));
         if (format == null) {
+            Optional.ofNullable(slots).ifPresent(SumSlots::close);
+            slots = null;
             fallback = new SlidingAccumulators(call, cursor, List.of(column));
-        } else if (previous != null) {
-            convertSums(previous, previousSlots, format);
-        }
-        Arrays.stream(previousSlots).forEach(KeySlots::clear);
-    }
-
-    private void convertSums(SumFormat previous, KeySlots[] previousSlots, SumFormat next) {
-        for (int keyId = 0; keyId < previousSlots[0].getKeyLimit(); keyId++) {
-            long lower = previousSlots[0].getSlot(keyId);
-            FrameSum sum = lower == 0
-                    ? null
-                    : previous.joinDigits(
-                            lower ^ NO_SUM, previousSlots[previousSlots.length - 1].getSlot(keyId) ^ NO_SUM);
-            for (int digit = 0; sum != null && digit < digitSlots.length; digit++) {
-                digitSlots[digit].setSlot(keyId, next.extractDigit(sum, digit) ^ NO_SUM);
-            }
+        } else if (slots == null) {
+            boolean holdsDigits =
+                    !history.getRetention().storesSlots() || argument.type().kind() == TypeKind.DOUBLE;
+            slots = SumSlots.open(history.getSlots(), name, format, holdsDigits);
+        } else if (!format.equals(slots.getFormat())) {
+            slots = slots.changeFormat(name, format);
         }
     }
 
-    private void computeSums(SumFormat current) {
+    private SumFormat getFormat() {
+        return Objects.requireNonNull(slots).getFormat();
+    }
+
+    private void computeSums(SumSlots current) {
+        SumFormat format = current.getFormat();
         RowSelection selection = rows.readSelection();
         int rowCount = selection.getRowCount();
         Scratch scratch = scratchBuffer.get();
-        loadPreviousSums(current, selection, scratch);
+        loadPreviousSums(current, selection.getRunCount(), scratch);
         SumDigits sums = sumBuffer.get();
-        cursor.readLeavingValues(column, scratch.values);
+        cursor.readLeavingValues(column, values.get(), scratch.values);
         int[] leavingEnds = cursor.getLeavingEnds();
         if (leavingEnds == null) {
-            current.splitDifferences(values.get(), scratch.values, rowCount, sums, scratch.digits);
+            format.splitDifferences(values.get(), scratch.values, rowCount, sums, scratch.digits);
         } else {
-            current.splitValues(values.get(), rowCount, sums);
-            current.splitValues(scratch.values, leavingEnds[rowCount - 1], scratch.digits);
+            format.splitValues(values.get(), rowCount, sums);
+            format.splitValues(scratch.values, leavingEnds[rowCount - 1], scratch.digits);
         }
-        scratch.addresses = LongArrays.grow(scratch.addresses, selection.getRunCount(), 0);
-        for (int digit = 0; digit < digitSlots.length; digit++) {
-            if (leavingEnds != null) {
+        for (int digit = 0; digit < format.getDigitCount(); digit++) {
+            if (leavingEnds != null && leavingEnds[rowCount - 1] > 0) {
                 subtractLeavingValues(scratch.digits.getLane(digit), leavingEnds, rowCount, sums.getLane(digit));
             }
-            long[] runSums = scratch.runSums.getLane(digit);
-            accumulateChanges(selection, runSums, sums.getLane(digit));
-            flipSigns(runSums, selection.getRunCount());
-            digitSlots[digit].storeSlots(selection.getKeyIds(), selection.getRunCount(), runSums, scratch.addresses);
+            accumulateChanges(selection, scratch.runSums.getLane(digit), sums.getLane(digit));
         }
+        current.storeSums(cursor.getSlotRecords(), selection.getRunCount(), scratch.runSums);
         scratchBorrower.returnBuffers();
     }
 
     /** Loads the sum of the frame before each run, and computes those that are unknown. */
-    private void loadPreviousSums(SumFormat current, RowSelection selection, Scratch scratch) {
-        int runCount = selection.getRunCount();
+    private void loadPreviousSums(SumSlots current, int runCount, Scratch scratch) {
         IntArrayList resetRuns = cursor.listResetRuns();
-        boolean lacksSums = false;
-        for (int digit = digitSlots.length - 1; digit >= 0; digit--) {
-            long[] sums = scratch.runSums.reserveLane(digit, runCount);
-            digitSlots[digit].loadSlots(
-                    selection.getKeyIds(), runCount, cursor.getHistory().getKeyLimit(), sums);
-            lacksSums = flipSigns(sums, runCount);
+        if (!current.loadSums(cursor.getSlotRecords(), runCount, scratch.runSums) && resetRuns.isEmpty()) {
+            return;
         }
         long[] lowerSums = scratch.runSums.getLane(0);
         for (int index = 0; index < resetRuns.size(); index++) {
-            lowerSums[resetRuns.getInt(index)] = NO_SUM;
+            lowerSums[resetRuns.getInt(index)] = SlotTable.UNKNOWN;
         }
-        for (int run = 0; (lacksSums || !resetRuns.isEmpty()) && run < runCount; run++) {
-            if (lowerSums[run] == NO_SUM) {
-                sumPreviousFrame(current, run, scratch);
+        for (int run = 0; run < runCount; run++) {
+            if (lowerSums[run] == SlotTable.UNKNOWN) {
+                sumPreviousFrame(current.getFormat(), run, scratch);
             }
         }
     }
 
-    private void sumPreviousFrame(SumFormat current, int run, Scratch scratch) {
-        for (int digit = 0; digit < digitSlots.length; digit++) {
+    private void sumPreviousFrame(SumFormat format, int run, Scratch scratch) {
+        for (int digit = 0; digit < format.getDigitCount(); digit++) {
             scratch.runSums.getLane(digit)[run] = 0;
         }
         cursor.visitPreviousFrame(run, count -> {
             cursor.readPiece(column, count, scratch.values);
-            current.splitValues(scratch.values, count, scratch.digits);
-            for (int digit = 0; digit < digitSlots.length; digit++) {
+            format.splitValues(scratch.values, count, scratch.digits);
+            for (int digit = 0; digit < format.getDigitCount(); digit++) {
                 long[] lane = scratch.digits.getLane(digit);
                 long sum = 0;
                 for (int i = 0; i < count; i++) {
@@ -259,16 +231,6 @@ public final class SlidingSum extends FrameFunction {
         }
     }
 
-    /** Converts between slots and digits. Returns true if a word was 0. */
-    private static boolean flipSigns(long[] words, int count) {
-        long zeroBits = 0;
-        for (int i = 0; i < count; i++) {
-            zeroBits |= (words[i] - 1) & ~words[i];
-            words[i] ^= NO_SUM;
-        }
-        return zeroBits < 0;
-    }
-
     /** The results of the sums of the current tile. */
     private final class Results implements ColumnReader {
         private final Supplier<Vector> resultBuffer =
@@ -299,7 +261,7 @@ public final class SlidingSum extends FrameFunction {
                 return;
             }
             SumDigits sums = scratchBuffer.get().digits;
-            sums.gatherRows(sumBuffer.get(), digitSlots.length, selectedRows, count);
+            sums.gatherRows(sumBuffer.get(), getFormat().getDigitCount(), selectedRows, count);
             writeResults(sums, count, target);
             scratchBorrower.returnBuffers();
         }
@@ -307,7 +269,7 @@ public final class SlidingSum extends FrameFunction {
         @Override
         public @Nullable Estimates readEstimates() {
             if (estimates == null) {
-                estimates = Objects.requireNonNull(format)
+                estimates = getFormat()
                         .estimateResults(
                                 sumBuffer.get(),
                                 rows.readSelection().getRowCount(),
@@ -319,7 +281,7 @@ public final class SlidingSum extends FrameFunction {
 
         private void writeResults(SumDigits sums, int count, Vector target) {
             target.reset(count);
-            Objects.requireNonNull(format).writeResults(sums, count, target);
+            getFormat().writeResults(sums, count, target);
         }
     }
 }

@@ -8,6 +8,8 @@ import static io.bullpen.runtime.over.history.RowFormats.FORMAT_MASK;
 
 import io.bullpen.state.EntryLog;
 import io.bullpen.state.Memory;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
@@ -36,6 +38,19 @@ final class ChunkLog {
     private final EntryLog log;
     private final RowFormats formats;
     private final int laneCount;
+
+    /** Sealed chunks that are to be found together: the address of each one's entry, and the index of its result. */
+    static final class Batch {
+        long[] entries = {};
+        int[] indexes = {};
+        private long[] addresses = {};
+
+        void reserveChunks(int count) {
+            entries = LongArrays.grow(entries, count + 1, 0);
+            indexes = IntArrays.grow(indexes, count + 1, 0);
+            addresses = LongArrays.grow(addresses, count, 0);
+        }
+    }
 
     ChunkLog(EntryLog log, RowFormats formats, int laneCount) {
         this.log = log;
@@ -99,9 +114,18 @@ final class ChunkLog {
         return toReference(getTag(entry), log.getAddress(getPosition(entry)));
     }
 
-    /** Replaces the first {@code count} of {@code positions} by their addresses, and loads evicted pages as one batch. */
-    void resolvePositions(long[] positions, int count) {
-        log.getAddresses(positions, count, positions);
+    /** Writes the reference of each of the first {@code count} chunks of {@code batch} to its element of {@code target}. */
+    void resolveEntries(Batch batch, int count, long[] target) {
+        long[] entries = batch.entries;
+        long[] addresses = batch.addresses;
+        for (int i = 0; i < count; i++) {
+            entries[i] = Memory.getLong(entries[i]);
+            addresses[i] = getPosition(entries[i]);
+        }
+        log.getAddresses(addresses, count, addresses);
+        for (int i = 0; i < count; i++) {
+            target[batch.indexes[i]] = toReference(getTag(entries[i]), addresses[i]);
+        }
     }
 
     /** Appends a copy of a chunk that has room for all rows, and returns its entry. */

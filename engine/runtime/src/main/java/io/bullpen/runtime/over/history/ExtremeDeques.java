@@ -136,8 +136,7 @@ public final class ExtremeDeques implements KeyedStructure {
     }
 
     @Override
-    public void sweepKey(int keyId) {
-        long record = records.readRecord(keyId);
+    public void sweepKey(int keyId, long record) {
         if (getFront(record) == getEnd(record)
                 || getOrdinal(getEnd(record) - entryBytes) < Retention.subtractRange(latestNanos, preceding)) {
             removeKey(keyId);

@@ -1,7 +1,6 @@
 package io.bullpen.runtime.over.history;
 
 import static io.bullpen.runtime.over.history.ChunkLog.CHUNK_ROWS;
-import static io.bullpen.runtime.over.history.ChunkLog.CHUNK_SHIFT;
 
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.RowMask;
@@ -16,8 +15,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Slides one frame along a lane of a history, and lists the rows that leave it. The history already has the rows of the tile. The
- * <em>previous frame</em> of a run is that of the key's last row before the tile. A key without a slot finds it in the history.
+ * Slides one frame along a lane of a history, and lists the rows that leave it. The history has already received the tile. The
+ * <em>previous frame</em> of a run is that of the key's last row before the tile. If a slot is unknown, the history is searched.
  *
  * <pre>
  * slot: | size of the key's last frame: 32 bits | a position from which the next row of the lane is its first: 32 bits |
@@ -32,9 +31,9 @@ public abstract class FrameCursor {
 
     final RowHistory history;
     final TileRecords records;
-    final int lane;
+    final int slotOffset;
+    private final int lane;
     private final long startNanos;
-    private final KeySlots slots;
     private final FrameRows rows;
     private final Supplier<Frames> frameBuffer;
     private final BufferPool.Borrower scratchBorrower;
@@ -42,20 +41,26 @@ public abstract class FrameCursor {
     private long advancedTileNumber;
 
     /**
-     * What the cursors of one frame have in common.
+     * What the cursors of all frames have in common.
      *
+     * @param name determines the cursor among those of {@code history} in all plans
      * @param sharesFrames true if the cursor omits the keys in whose frames {@code startNanos} hides no row
      */
     public record Source(
-            RowHistory history, int lane, long startNanos, KeySlots slots, FrameRows rows, boolean sharesFrames) {}
+            String name, RowHistory history, int lane, long startNanos, FrameRows rows, boolean sharesFrames) {}
 
     /** The frames of one tile. */
     static final class Frames {
-        /** The slot of each run before the tile. */
+        /** For each run, its record in the {@link SlotTable}, and its slot before the tile. */
+        long[] slotRecords = {};
+
         long[] previousSlots = {};
 
-        /** The runs whose keys had no slot. */
+        /** The runs whose slots were unknown. */
         final IntArrayList resetRuns = new IntArrayList();
+
+        /** The start and the end of each range of rows at which rows of the tile leave. They have no elements in {@code leavingRows}. */
+        final IntArrayList copiedRanges = new IntArrayList();
 
         long[] leavingRows = {};
         int[] leavingEnds = {};
@@ -63,12 +68,11 @@ public abstract class FrameCursor {
         long[] pieceRows = {};
     }
 
-    /** The state of each run while the frames advance. */
+    /** The runs that read the history, while the frames advance. The arrays have an element for each. */
     static final class Walk {
-        /** The runs from which rows may leave. The other arrays are valid only for those. */
+        final ChunkLog.Batch batch = new ChunkLog.Batch();
         int[] runs = {};
-
-        long[] slots = {};
+        int[] tileRuns = {};
         int[] chunkPositions = {};
         long[] chunkRows = {};
         int[] rowSizes = {};
@@ -76,25 +80,17 @@ public abstract class FrameCursor {
         /** The rows of the chunk that are in the lane, and have not left. */
         long[] remainingBits = {};
 
-        int[] sizes = {};
-        long[] chunks = {};
-        long[] logPositions = {};
-        int[] sealedIndexes = {};
         long[] times = {};
 
         Walk reserveRuns(int runCount) {
             if (runCount >= runs.length) {
                 int length = runCount + runCount / 2 + 1;
                 runs = new int[length];
-                slots = new long[length];
+                tileRuns = new int[length];
                 chunkPositions = new int[length];
                 chunkRows = new long[length];
                 rowSizes = new int[length];
                 remainingBits = new long[length];
-                sizes = new int[length];
-                chunks = new long[length];
-                logPositions = new long[length];
-                sealedIndexes = new int[length];
             }
             return this;
         }
@@ -105,8 +101,7 @@ public abstract class FrameCursor {
         records = history.getTileRecords();
         lane = source.lane();
         startNanos = source.startNanos();
-        slots = source.slots();
-        history.addCursor(slots);
+        slotOffset = history.openCursorSlot(source.name());
         frameBuffer = source.rows().getBorrower().bindBuffer(Frames.class, Frames::new);
         scratchBorrower = source.rows().createScratchBorrower();
         walkBuffer = scratchBorrower.bindBuffer(Walk.class, Walk::new);
@@ -124,7 +119,7 @@ public abstract class FrameCursor {
     }
 
     static int getSize(long slot) {
-        return (int) (slot >>> Integer.SIZE);
+        return (int) (slot >> Integer.SIZE);
     }
 
     static long toSlot(int size, int start) {
@@ -140,13 +135,14 @@ public abstract class FrameCursor {
         return history;
     }
 
-    public final KeySlots getSlots() {
-        return slots;
-    }
-
     /** Slides the frames across the tile, unless another method has done so. */
     public final void advanceTile() {
         advanceFrames();
+    }
+
+    /** Returns the record of each run in the {@link SlotTable}. */
+    public final long[] getSlotRecords() {
+        return advanceFrames().slotRecords;
     }
 
     /** Returns the runs of the tile whose previous frames may differ from the last ones that a function has seen. */
@@ -166,14 +162,8 @@ public abstract class FrameCursor {
     /** Writes the size of each row's frame to {@code sizes}. */
     public abstract void computeSizes(long[] sizes);
 
-    /** Replaces {@code target} by a column of the rows that leave. */
-    public final void readLeavingValues(int column, ValueArray target) {
-        Frames frames = advanceFrames();
-        int rowCount = rows.readSelection().getRowCount();
-        int[] ends = getLeavingEnds();
-        history.getFormats()
-                .readValues(column, frames.leavingRows, ends == null ? rowCount : ends[rowCount - 1], target);
-    }
+    /** Replaces {@code target} by a column of the rows that leave, given that column of the rows that enter. */
+    public abstract void readLeavingValues(int column, ValueArray entering, ValueArray target);
 
     /** Replaces {@code target} by a column of the first row of each frame. The cursor must have been created to find those. */
     public final void readFirstValues(int column, ValueArray target) {
@@ -210,92 +200,85 @@ public abstract class FrameCursor {
     /** Returns the most rows of the lane that a previous frame has. */
     abstract int getRowLimit();
 
-    /** Lists the leaving rows in {@code frames}, and replaces the previous slots in {@code walk.slots} by the new ones. */
+    /** Lists the leaving rows in {@code frames}, and stores the new slots. */
     abstract void slideFrames(RowSelection selection, Frames frames, Walk walk);
 
     final Frames advanceFrames() {
         Frames frames = frameBuffer.get();
-        if (advancedTileNumber == rows.getTile().getNumber()) {
-            return frames;
+        if (advancedTileNumber != rows.getTile().getNumber()) {
+            advancedTileNumber = rows.getTile().getNumber();
+            RowSelection selection = rows.readSelection();
+            loadSlots(selection, frames);
+            slideFrames(selection, frames, walkBuffer.get().reserveRuns(selection.getRunCount()));
+            scratchBorrower.returnBuffers();
         }
-        advancedTileNumber = rows.getTile().getNumber();
-        RowSelection selection = rows.readSelection();
-        int runCount = selection.getRunCount();
-        frames.previousSlots = LongArrays.grow(frames.previousSlots, runCount, 0);
-        long[] previousSlots = frames.previousSlots;
-        slots.loadSlots(selection.getKeyIds(), runCount, history.getKeyLimit(), previousSlots);
-        frames.resetRuns.clear();
-        for (int run = 0; run < runCount; run++) {
-            if (previousSlots[run] == 0) {
-                previousSlots[run] = findPreviousFrame(selection.getTileRuns()[run]);
-                frames.resetRuns.add(run);
-            }
-        }
-        Walk walk = walkBuffer.get().reserveRuns(runCount);
-        System.arraycopy(previousSlots, 0, walk.slots, 0, runCount);
-        slideFrames(selection, frames, walk);
-        slots.storeSlots(selection.getKeyIds(), runCount, walk.slots, walk.chunks);
-        scratchBorrower.returnBuffers();
         return frames;
     }
 
-    /** Finds the first chunks of the first {@code count} of {@code walk.runs}, in short loops whose cache misses overlap. */
-    final void loadFirstChunks(RowSelection selection, Walk walk, int count) {
-        int[] tileRuns = selection.getTileRuns();
-        int[] runs = walk.runs;
-        long[] chunks = walk.chunks;
-        long[] slots = walk.slots;
-        for (int i = 0; i < count; i++) {
-            int tileRun = tileRuns[runs[i]];
-            int index = (getStart(slots[runs[i]]) - records.firstPositions[tileRun]) >>> CHUNK_SHIFT;
-            // The entry of an open chunk is 0.
-            int sealedMask = (index - records.sealedCounts[tileRun]) >> 31;
-            chunks[i] = Memory.getLong((records.directories[tileRun] + (long) index * Long.BYTES) & sealedMask);
+    /** Enters the chunk of the first {@code count} of {@code walk.chunkPositions}, which are the starts of frames, and prefetches that row. */
+    final void loadFirstChunks(Walk walk, int count) {
+        long[] chunks = walk.chunkRows;
+        int[] positions = walk.chunkPositions;
+        long[] remainingBits = walk.remainingBits;
+        records.findChunks(walk.tileRuns, positions, count, walk.batch, chunks);
+        ChunkLog log = history.getChunks();
+        long rowBits = 0;
+        for (int index = 0; index < count; index++) {
+            long chunk = chunks[index];
+            int rowSize = log.getRowSize(chunk);
+            long firstRow = ChunkLog.getFirstRow(chunk);
+            remainingBits[index] = ChunkLog.readMask(chunk, lane);
+            rowBits += Memory.getByte(
+                    (firstRow & RowFormats.ADDRESS_MASK) + (long) (positions[index] & (CHUNK_ROWS - 1)) * rowSize);
+            walk.rowSizes[index] = rowSize;
+            chunks[index] = firstRow;
         }
-        int sealedCount = 0;
-        for (int i = 0; i < count; i++) {
-            walk.logPositions[sealedCount] = ChunkLog.getPosition(chunks[i]);
-            walk.sealedIndexes[sealedCount] = i;
-            sealedCount += (int) ((chunks[i] | -chunks[i]) >>> 63);
-        }
-        history.getChunks().resolvePositions(walk.logPositions, sealedCount);
-        for (int sealed = 0; sealed < sealedCount; sealed++) {
-            long address = walk.logPositions[sealed];
-            walk.logPositions[sealed] =
-                    ChunkLog.toReference(ChunkLog.getTag(chunks[walk.sealedIndexes[sealed]]), address);
-        }
-        long openOffset = ChunkLog.toReference(history.getChunks().getCurrentTag(), KeyRecord.OPEN_CHUNK);
-        for (int i = 0; i < count; i++) {
-            chunks[i] = records.records[tileRuns[runs[i]]] + openOffset;
-        }
-        for (int sealed = 0; sealed < sealedCount; sealed++) {
-            chunks[walk.sealedIndexes[sealed]] = walk.logPositions[sealed];
-        }
-        for (int i = 0; i < count; i++) {
-            walk.remainingBits[runs[i]] = ChunkLog.readMask(chunks[i], lane);
-        }
-        for (int i = 0; i < count; i++) {
-            int run = runs[i];
-            int start = getStart(slots[run]);
-            walk.remainingBits[run] &= -1L << start;
-            walk.chunkPositions[run] = start & -CHUNK_ROWS;
-            walk.chunkRows[run] = ChunkLog.getFirstRow(chunks[i]);
-            walk.rowSizes[run] = history.getChunks().getRowSize(chunks[i]);
+        Memory.consumeBits(rowBits);
+        for (int index = 0; index < count; index++) {
+            remainingBits[index] &= -1L << positions[index];
+            positions[index] &= -CHUNK_ROWS;
         }
     }
 
-    /** Moves {@code run} to the next chunk that has a row of the lane, and returns those rows. There must be one. */
-    final long enterNextChunk(Walk walk, int run, int tileRun) {
+    /** Moves to the next chunk that has a row of the lane, and returns those rows. There must be one. */
+    final long enterNextChunk(Walk walk, int index) {
         long chunk;
         long bits;
         do {
-            walk.chunkPositions[run] += CHUNK_ROWS;
-            chunk = records.findChunk(tileRun, walk.chunkPositions[run]);
+            walk.chunkPositions[index] += CHUNK_ROWS;
+            chunk = records.findChunk(walk.tileRuns[index], walk.chunkPositions[index]);
             bits = ChunkLog.readMask(chunk, lane);
         } while (bits == 0);
-        walk.chunkRows[run] = ChunkLog.getFirstRow(chunk);
-        walk.rowSizes[run] = history.getChunks().getRowSize(chunk);
+        walk.chunkRows[index] = ChunkLog.getFirstRow(chunk);
+        walk.rowSizes[index] = history.getChunks().getRowSize(chunk);
         return bits;
+    }
+
+    private void loadSlots(RowSelection selection, Frames frames) {
+        int runCount = selection.getRunCount();
+        int[] tileRuns = selection.getTileRuns();
+        frames.slotRecords = LongArrays.grow(frames.slotRecords, runCount, 0);
+        frames.previousSlots = LongArrays.grow(frames.previousSlots, runCount, 0);
+        long[] slotRecords = frames.slotRecords;
+        long[] slots = frames.previousSlots;
+        long[] tileSlotRecords = records.slotRecords;
+        long signBits = 0;
+        for (int run = 0; run < runCount; run++) {
+            long record = tileSlotRecords[tileRuns[run]];
+            long slot = Memory.getLong(record + slotOffset);
+            slotRecords[run] = record;
+            slots[run] = slot;
+            signBits |= slot | (slot - 1);
+        }
+        frames.resetRuns.clear();
+        for (int run = 0; signBits < 0 && run < runCount; run++) {
+            if (slots[run] == 0) {
+                slots[run] = toSlot(0, records.runPositions[tileRuns[run]]);
+            } else if (slots[run] == SlotTable.UNKNOWN) {
+                slots[run] = findPreviousFrame(tileRuns[run]);
+                frames.resetRuns.add(run);
+            }
+        }
     }
 
     /** Returns the slot of the last visible rows of the lane before a run. */
@@ -317,25 +300,24 @@ public abstract class FrameCursor {
 
     private void removeSharedRuns(FrameRows allRows, RowMask mask) {
         RowSelection selection = allRows.readSelection();
-        long[] words = walkBuffer.get().reserveRuns(selection.getRunCount()).slots;
-        slots.loadSlots(selection.getKeyIds(), selection.getRunCount(), history.getKeyLimit(), words);
         mask.clear();
         int[] tileStarts = allRows.getTile().getStarts();
         for (int run = 0; run < selection.getRunCount(); run++) {
-            if (words[run] == SHARED) {
+            int tileRun = selection.getTileRuns()[run];
+            long address = records.slotRecords[tileRun] + slotOffset;
+            long slot = Memory.getLong(address);
+            if (slot == SHARED) {
                 continue;
             }
-            int tileRun = selection.getTileRuns()[run];
-            if (getSize(words[run]) >= getRowLimit()
+            if (getSize(slot) >= getRowLimit()
                     || KeyRecord.findVisibleStart(records.records[tileRun], startNanos)
                             == records.firstPositions[tileRun]) {
-                slots.setSlot(selection.getKeyIds()[run], SHARED);
+                Memory.putLong(address, SHARED);
             } else {
                 addRows(mask.getWords(), tileStarts[tileRun], tileStarts[tileRun + 1]);
             }
         }
         mask.intersectWith(allRows.readMask());
-        scratchBorrower.returnBuffers();
     }
 
     private static void addRows(long[] words, int start, int end) {

@@ -3,7 +3,9 @@ package io.bullpen.runtime.over.history;
 import static io.bullpen.runtime.over.history.ChunkLog.CHUNK_ROWS;
 import static io.bullpen.runtime.over.history.ChunkLog.CHUNK_SHIFT;
 
+import io.bullpen.state.Memory;
 import io.bullpen.state.RecordTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +23,8 @@ final class HistoryTrimmer {
     private final ChunkDecoder decoder;
     private final Retention retention;
     private final KeyRecord record;
-    private final List<KeySlots> cursors = new ArrayList<>();
+    private final SlotTable slots;
+    private final IntArrayList cursorOffsets = new IntArrayList();
     private final List<IntConsumer> removalListeners = new ArrayList<>();
 
     /** For each chunk of the key, its reference, and the rows that some frame has. */
@@ -30,7 +33,13 @@ final class HistoryTrimmer {
     private long[] liveRows = {};
 
     HistoryTrimmer(
-            RecordTable records, ChunkLog chunks, RowFormats formats, ChunkDecoder decoder, Retention retention) {
+            RecordTable records,
+            ChunkLog chunks,
+            RowFormats formats,
+            ChunkDecoder decoder,
+            SlotTable slots,
+            Retention retention) {
+        this.slots = slots;
         this.records = records;
         this.chunks = chunks;
         this.formats = formats;
@@ -39,8 +48,8 @@ final class HistoryTrimmer {
         record = new KeyRecord(records, chunks);
     }
 
-    void addCursor(KeySlots slots) {
-        cursors.add(slots);
+    void addCursor(int slotOffset) {
+        cursorOffsets.add(slotOffset);
     }
 
     void addRemovalListener(IntConsumer listener) {
@@ -51,7 +60,7 @@ final class HistoryTrimmer {
         if (record.tryLoad(keyId)) {
             record.discardChunks(record.directory.size());
             records.removeRecord(keyId);
-            resetKey(keyId);
+            slots.removeKey(keyId);
             removalListeners.forEach(listener -> listener.accept(keyId));
         }
     }
@@ -104,8 +113,9 @@ final class HistoryTrimmer {
     private int discardExpiredChunks(long timeNanos) {
         int count = countExpiredChunks(record.directory.size(), timeNanos);
         int unusedCount = count;
-        for (int index = 0; count > 0 && index < cursors.size(); index++) {
-            long slot = cursors.get(index).getSlot(record.keyId);
+        long slotRecord = count > 0 ? slots.findRecord(record.keyId) : Memory.ZEROS;
+        for (int index = 0; slotRecord != Memory.ZEROS && index < cursorOffsets.size(); index++) {
+            long slot = Memory.getLong(slotRecord + cursorOffsets.getInt(index));
             if (FrameCursor.hasStart(slot)) {
                 unusedCount = Math.min(unusedCount, (FrameCursor.getStart(slot) - record.first) >>> CHUNK_SHIFT);
             }
@@ -135,9 +145,11 @@ final class HistoryTrimmer {
         int rowCount = chunkIndex < record.directory.size() ? CHUNK_ROWS : record.countOpenRows();
         long firstRow = ChunkLog.getFirstRow(chunk);
         int rowSize = chunks.getRowSize(chunk);
+        int shift = formats.getFirstShift(firstRow);
+        long base = formats.getFirstBase(firstRow);
         long latestNanos = Long.MIN_VALUE;
         for (int row = 0; row < rowCount; row++) {
-            latestNanos = Math.max(latestNanos, formats.readFirstWord(firstRow + (long) row * rowSize));
+            latestNanos = Math.max(latestNanos, RowFormats.readFirstWord(firstRow + (long) row * rowSize, shift, base));
         }
         return latestNanos;
     }
@@ -220,17 +232,13 @@ final class HistoryTrimmer {
 
     /** Resets the cursors that start in the first {@code chunkCount} chunks. */
     private void resetCursors(int chunkCount) {
-        for (KeySlots slots : cursors) {
-            long slot = slots.getSlot(record.keyId);
+        long slotRecord = slots.findRecord(record.keyId);
+        for (int index = 0; slotRecord != Memory.ZEROS && index < cursorOffsets.size(); index++) {
+            long slot = Memory.getLong(slotRecord + cursorOffsets.getInt(index));
             if (FrameCursor.hasStart(slot)
                     && (FrameCursor.getStart(slot) - record.first) >>> CHUNK_SHIFT < chunkCount) {
-                slots.setSlot(record.keyId, 0);
+                Memory.putLong(slotRecord + cursorOffsets.getInt(index), SlotTable.UNKNOWN);
             }
         }
-    }
-
-    /** Resets all cursors of a key, which has received rows that they have not seen. */
-    void resetKey(int keyId) {
-        cursors.forEach(slots -> slots.setSlot(keyId, 0));
     }
 }

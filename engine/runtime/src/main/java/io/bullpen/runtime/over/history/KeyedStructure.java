@@ -34,8 +34,13 @@ public interface KeyedStructure {
         return false;
     }
 
-    /** Discards what no later row of the key can need. */
-    default void sweepKey(int keyId) {}
+    /** Returns true if {@link #sweepKey} would free many pages by moving what they still have. */
+    default boolean isFragmented() {
+        return false;
+    }
+
+    /** Discards what no later row of the key can need. {@code record} is the address at which its record can be read. */
+    default void sweepKey(int keyId, long record) {}
 
     /** Sets the bits of the strings to which the structure refers by ID. */
     default void markStrings(BitSet stringIds) {}

@@ -3,7 +3,6 @@ package io.bullpen.runtime.over.history;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.over.block.RowSelection;
 import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.state.Memory;
@@ -26,6 +25,9 @@ public final class RangeCursor extends FrameCursor {
     private final boolean findsFirstRows;
     private final Supplier<ValueArray> times;
 
+    /** The slot with the time of the frame's first row. While that stays, the history is not read. */
+    private final int timeOffset;
+
     public RangeCursor(Source source, Frame frame, boolean findsFirstRows) {
         super(source);
         this.findsFirstRows = findsFirstRows;
@@ -33,6 +35,7 @@ public final class RangeCursor extends FrameCursor {
         precedingNanos = startRange == null ? frame.preceding() : startRange.precedingNanos();
         windows = startRange == null ? null : new WindowGrid(startRange.window());
         times = getRows().bindValues(PhysicalOperator.TIME);
+        timeOffset = history.getSlots().openSlot(source.name() + " time");
     }
 
     @Override
@@ -49,14 +52,28 @@ public final class RangeCursor extends FrameCursor {
     public void computeSizes(long[] sizes) {
         Frames frames = advanceFrames();
         RowSelection selection = getRows().readSelection();
-        int[] runsByRow = selection.getRunsByRow();
         int[] starts = selection.getStarts();
         int[] ends = frames.leavingEnds;
-        for (int row = 0; row < selection.getRowCount(); row++) {
-            int start = starts[runsByRow[row]];
-            int leftCount = ends[row] - (start == 0 ? 0 : ends[start - 1]);
-            sizes[row] = getSize(frames.previousSlots[runsByRow[row]]) + (row + 1L - start) - leftCount;
+        if (selection.hasLongRuns()) {
+            for (int run = 0; run < selection.getRunCount(); run++) {
+                long offset = computeSizeOffset(frames, run, starts[run]);
+                for (int row = starts[run]; row < starts[run + 1]; row++) {
+                    sizes[row] = offset + row - ends[row];
+                }
+            }
+            return;
         }
+        int[] runsByRow = selection.getRunsByRow();
+        for (int row = 0; row < selection.getRowCount(); row++) {
+            sizes[row] = computeSizeOffset(frames, runsByRow[row], starts[runsByRow[row]]) + row - ends[row];
+        }
+    }
+
+    @Override
+    public void readLeavingValues(int column, ValueArray entering, ValueArray target) {
+        Frames frames = advanceFrames();
+        int count = frames.leavingEnds[getRows().readSelection().getRowCount() - 1];
+        history.getFormats().readValues(column, frames.leavingRows, count, target);
     }
 
     @Override
@@ -66,50 +83,80 @@ public final class RangeCursor extends FrameCursor {
 
     @Override
     void slideFrames(RowSelection selection, Frames frames, Walk walk) {
-        int runCount = selection.getRunCount();
-        frames.leavingEnds = IntArrays.grow(frames.leavingEnds, selection.getRowCount(), 0);
-        frames.firstRows = LongArrays.grow(frames.firstRows, findsFirstRows ? selection.getRowCount() : 0, 0);
-        System.arraycopy(RowMask.listAllRows(), 0, walk.runs, 0, runCount);
-        loadFirstChunks(selection, walk, runCount);
-        prefetchFirstRows(walk, runCount);
+        int rowCount = selection.getRowCount();
+        frames.leavingEnds = IntArrays.grow(frames.leavingEnds, rowCount, 0);
+        frames.firstRows = LongArrays.grow(frames.firstRows, findsFirstRows ? rowCount : 0, 0);
         long[] rowTimes = times.get().getWords();
-        int[] starts = selection.getStarts();
-        int leavingCount = 0;
-        for (int run = 0; run < runCount; run++) {
-            int start = starts[run];
-            int end = starts[run + 1];
-            int first = leavingCount;
-            leavingCount = listLeavingRows(selection, frames, walk, run, findFrameStart(rowTimes[end - 1]), first);
-            if (end - start > 1) {
-                mergeTimes(rowTimes, start, end - 1, walk.times, first, leavingCount, frames.leavingEnds);
-            }
-            frames.leavingEnds[end - 1] = leavingCount;
-            for (int row = start; findsFirstRows && row < end; row++) {
-                frames.firstRows[row] = frames.leavingRows[frames.leavingEnds[row]];
-            }
-            walk.slots[run] = toSlot(
-                    getSize(walk.slots[run]) + (end - start) - (leavingCount - first),
-                    walk.chunkPositions[run] + Long.numberOfTrailingZeros(walk.remainingBits[run]));
+        for (int index = 0; index < frames.resetRuns.size(); index++) {
+            Memory.putLong(frames.slotRecords[frames.resetRuns.getInt(index)] + timeOffset, Long.MIN_VALUE);
         }
+        int count = listSlidingRuns(selection, frames, walk, rowTimes);
+        loadFirstChunks(walk, count);
+        int[] starts = selection.getStarts();
+        int[] ends = frames.leavingEnds;
+        int leavingCount = 0;
+        int row = 0;
+        for (int index = 0; index < count; index++) {
+            int run = walk.runs[index];
+            for (; row < starts[run]; row++) {
+                ends[row] = leavingCount;
+            }
+            row = starts[run + 1];
+            leavingCount = slideRun(frames, walk, index, rowTimes, starts[run], row, leavingCount);
+        }
+        Arrays.fill(ends, row, rowCount, leavingCount);
     }
 
-    private static void prefetchFirstRows(Walk walk, int runCount) {
-        long bits = 0;
-        for (int run = 0; run < runCount; run++) {
-            int index = Long.numberOfTrailingZeros(walk.remainingBits[run]) % Long.SIZE;
-            bits += Memory.getByte((walk.chunkRows[run] & RowFormats.ADDRESS_MASK) + (long) index * walk.rowSizes[run]);
+    private static long computeSizeOffset(Frames frames, int run, int start) {
+        return getSize(frames.previousSlots[run]) + 1L - start + (start == 0 ? 0 : frames.leavingEnds[start - 1]);
+    }
+
+    /** Lists the runs from whose frames a row leaves, and stores the slots as if none did. */
+    private int listSlidingRuns(RowSelection selection, Frames frames, Walk walk, long[] rowTimes) {
+        int[] starts = selection.getStarts();
+        int count = 0;
+        for (int run = 0, runCount = selection.getRunCount(); run < runCount; run++) {
+            long slot = frames.previousSlots[run];
+            long record = frames.slotRecords[run];
+            long firstNanos =
+                    getSize(slot) == 0 ? toFrameTime(rowTimes[starts[run]]) : Memory.getLong(record + timeOffset);
+            Memory.putLong(record + slotOffset, toSlot(getSize(slot) + starts[run + 1] - starts[run], getStart(slot)));
+            Memory.putLong(record + timeOffset, firstNanos);
+            walk.runs[count] = run;
+            walk.tileRuns[count] = selection.getTileRuns()[run];
+            walk.chunkPositions[count] = getStart(slot);
+            count += findsFirstRows ? 1 : getLessBit(firstNanos, findFrameStart(rowTimes[starts[run + 1] - 1]));
         }
-        Memory.consumeBits(bits);
+        return count;
+    }
+
+    /** Appends the leaving rows of a run from the index {@code first}, and returns their end. */
+    private int slideRun(Frames frames, Walk walk, int index, long[] rowTimes, int start, int end, int first) {
+        int leavingEnd = listLeavingRows(frames, walk, index, findFrameStart(rowTimes[end - 1]), first);
+        long record = frames.slotRecords[walk.runs[index]];
+        int position = walk.chunkPositions[index] + Long.numberOfTrailingZeros(walk.remainingBits[index]);
+        Memory.putLong(
+                record + slotOffset,
+                toSlot(getSize(Memory.getLong(record + slotOffset)) - (leavingEnd - first), position));
+        Memory.putLong(record + timeOffset, walk.times[leavingEnd]);
+        if (end - start > 1) {
+            mergeTimes(rowTimes, start, end - 1, walk.times, first, leavingEnd, frames.leavingEnds);
+        }
+        frames.leavingEnds[end - 1] = leavingEnd;
+        for (int row = start; findsFirstRows && row < end; row++) {
+            frames.firstRows[row] = frames.leavingRows[frames.leavingEnds[row]];
+        }
+        return leavingEnd;
     }
 
     /** Appends the rows before {@code startNanos}, and returns their end. The element at that end is the first row that stays. */
-    private int listLeavingRows(RowSelection selection, Frames frames, Walk walk, int run, long startNanos, int first) {
+    private int listLeavingRows(Frames frames, Walk walk, int index, long startNanos, int first) {
         RowFormats formats = history.getFormats();
         int count = first;
-        long bits = walk.remainingBits[run];
+        long bits = walk.remainingBits[index];
         while (true) {
             if (bits == 0) {
-                bits = enterNextChunk(walk, run, selection.getTileRuns()[run]);
+                bits = enterNextChunk(walk, index);
             }
             int capacity = count + ChunkLog.CHUNK_ROWS + LOOKAHEAD_COUNT;
             if (capacity > Math.min(frames.leavingRows.length, walk.times.length)) {
@@ -118,17 +165,19 @@ public final class RangeCursor extends FrameCursor {
             }
             long[] leavingRows = frames.leavingRows;
             long[] leavingTimes = walk.times;
-            long firstRow = walk.chunkRows[run];
-            long rowSize = walk.rowSizes[run];
-            for (; bits != 0; bits &= bits - 1) {
+            long firstRow = walk.chunkRows[index];
+            long rowSize = walk.rowSizes[index];
+            int shift = formats.getFirstShift(firstRow);
+            long base = formats.getFirstBase(firstRow);
+            for (; bits != 0; bits &= bits - 1, count++) {
                 long row = firstRow + Long.numberOfTrailingZeros(bits) * rowSize;
-                long timeNanos = toFrameTime(formats.readFirstWord(row));
+                long timeNanos = toFrameTime(RowFormats.readFirstWord(row, shift, base));
                 leavingRows[count] = row;
+                leavingTimes[count] = timeNanos;
                 if (timeNanos >= startNanos) {
-                    walk.remainingBits[run] = bits;
+                    walk.remainingBits[index] = bits;
                     return count;
                 }
-                leavingTimes[count++] = timeNanos;
             }
         }
     }

@@ -7,8 +7,9 @@ import java.util.List;
  *
  * @param lanes has an element per lane
  * @param rangeNanos the longest RANGE frame, or -1 for a history of ROWS frames. The first column of the former is the time.
+ * @param storesSlots true if frames are so long that their cursors and sums are part of checkpoints
  */
-public record Retention(List<Lane> lanes, long rangeNanos) {
+public record Retention(List<Lane> lanes, long rangeNanos, boolean storesSlots) {
     /**
      * What the calls of one lane need.
      *

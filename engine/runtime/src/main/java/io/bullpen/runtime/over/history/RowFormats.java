@@ -2,12 +2,10 @@ package io.bullpen.runtime.over.history;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
-import io.bullpen.data.SqlType;
 import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.runtime.over.block.ValueBounds;
 import io.bullpen.state.Memory;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -28,7 +26,6 @@ final class RowFormats {
     static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
     static final int FORMAT_MASK = (1 << FORMAT_BITS) - 1;
 
-    private final List<SqlType> types;
     private final ValueBounds[] bounds;
 
     /** The low and the high word of each column. */
@@ -63,11 +60,10 @@ final class RowFormats {
         }
     }
 
-    RowFormats(List<SqlType> types) {
-        this.types = types;
-        bounds = new ValueBounds[types.size()];
+    RowFormats(int columnCount) {
+        bounds = new ValueBounds[columnCount];
         Arrays.fill(bounds, ValueBounds.EMPTY);
-        fields = Stream.generate(Field::new).limit(2L * types.size()).toArray(Field[]::new);
+        fields = Stream.generate(Field::new).limit(2L * columnCount).toArray(Field[]::new);
         int[] widths = new int[fields.length];
         Arrays.setAll(widths, index -> 1 - index % 2);
         addFormat(widths, new long[fields.length]);
@@ -112,21 +108,19 @@ final class RowFormats {
         }
     }
 
-    /** Makes the current format wide enough for the values of {@code rows}. */
-    void admitValues(RowBuffer rows) {
-        for (int column = 0; column < bounds.length; column++) {
-            ValueBounds previous = bounds[column];
-            bounds[column] = previous.uniteWith(
-                    ValueBounds.measureValues(rows.columns[column], rows.rowCount, types.get(column)));
-            ValueBounds current = bounds[column];
-            if (current.minWord() <= current.maxWord()) {
-                widenField(2 * column, current.minWord(), current.maxWord(), previous.minWord() <= previous.maxWord());
-            }
-            if (current.isWide()) {
-                long limit = Long.MAX_VALUE >> (Long.SIZE - 1 - Math.max(current.highWordBits(), 1));
-                widenField(2 * column + 1, -limit, limit, /* hadValues= */ true);
-            }
+    /** Makes the current format wide enough for values within {@code added}. Returns true if the column's bounds have changed. */
+    boolean admitValues(int column, ValueBounds added) {
+        ValueBounds previous = bounds[column];
+        ValueBounds current = previous.uniteWith(added);
+        bounds[column] = current;
+        if (current.minWord() <= current.maxWord()) {
+            widenField(2 * column, current.minWord(), current.maxWord(), previous.minWord() <= previous.maxWord());
         }
+        if (current.isWide()) {
+            long limit = Long.MAX_VALUE >> (Long.SIZE - 1 - Math.max(current.highWordBits(), 1));
+            widenField(2 * column + 1, -limit, limit, /* hadValues= */ true);
+        }
+        return !current.equals(previous);
     }
 
     /** Encodes {@code rows} in the current format, as the 8-byte slices that {@link #writeRows} stores. */
@@ -173,25 +167,42 @@ final class RowFormats {
         }
     }
 
-    /** Returns the value of the first column, which must be present and not wide. */
-    long readFirstWord(long row) {
-        int format = getFormat(row);
-        int shift = fields[0].shifts[format];
-        return (Memory.getLong(row & ADDRESS_MASK) << shift >> shift) + fields[0].bases[format];
+    /** Returns the value of the first column, which must be present and not wide, given the shift and the base of the row's format. */
+    static long readFirstWord(long row, int shift, long base) {
+        return (Memory.getLong(row & ADDRESS_MASK) << shift >> shift) + base;
+    }
+
+    int getFirstShift(long row) {
+        return fields[0].shifts[getFormat(row)];
+    }
+
+    long getFirstBase(long row) {
+        return fields[0].bases[getFormat(row)];
     }
 
     /** Replaces the values of {@code target} by those of the first {@code count} of {@code rows}. */
     void readValues(int column, long[] rows, int count, ValueArray target) {
+        resetValues(column, count, target);
+        readValues(column, rows, 0, count, target);
+    }
+
+    /** Makes room in {@code target} for {@code count} values of {@code column}. */
+    void resetValues(int column, int count, ValueArray target) {
         target.reset(count, bounds[column].isWide());
+    }
+
+    /** Overwrites the values of {@code target} from {@code start} to {@code end} with those of the same elements of {@code rows}. */
+    void readValues(int column, long[] rows, int start, int end, ValueArray target) {
         long[] words = target.getWords();
-        readField(fields[2 * column], rows, count, words);
+        readField(fields[2 * column], rows, start, end, words);
         if (target.isWide()) {
             Field high = fields[2 * column + 1];
             long[] highWords = target.getLeadingWords();
-            readField(high, rows, count, highWords);
-            for (int i = 0; i < count; i++) {
-                if (high.shifts[getFormat(rows[i])] == Long.SIZE) {
-                    highWords[i] = ValueArray.extendWord(words[i]);
+            if (!readField(high, rows, start, end, highWords)) {
+                for (int i = start; i < end; i++) {
+                    if (high.shifts[getFormat(rows[i])] == Long.SIZE) {
+                        highWords[i] = ValueArray.extendWord(words[i]);
+                    }
                 }
             }
         }
@@ -201,29 +212,34 @@ final class RowFormats {
         return (int) (row >>> ADDRESS_BITS) & FORMAT_MASK;
     }
 
-    private static void readField(Field field, long[] rows, int count, long[] words) {
-        int[] offsets = field.offsets;
-        int[] shifts = field.shifts;
-        long[] bases = field.bases;
-        // The loads have a loop of their own, so that many cache misses overlap. The second loop is then vectorized.
-        int lastFormat = offsets.length - 1;
-        int formatBits = 0;
-        for (int i = 0; i < count; i++) {
-            int format = getFormat(rows[i]);
-            formatBits |= format ^ lastFormat;
-            words[i] = Memory.getLong((rows[i] & ADDRESS_MASK) + offsets[format]);
+    /** Returns true if all rows have the current format. The loads have a short loop of their own, so that many cache misses overlap. */
+    private static boolean readField(Field field, long[] rows, int start, int end, long[] words) {
+        int lastFormat = field.offsets.length - 1;
+        long expectedBits = (long) lastFormat << ADDRESS_BITS;
+        long differingBits = 0;
+        for (int i = start; i < end; i++) {
+            differingBits |= rows[i] ^ expectedBits;
         }
-        if (formatBits == 0) {
-            int shift = shifts[lastFormat];
-            long base = bases[lastFormat];
-            for (int i = 0; i < count; i++) {
-                words[i] = decodeWord(words[i], shift, base, rows[i]);
+        if (getFormat(differingBits) != 0) {
+            for (int i = start; i < end; i++) {
+                words[i] = Memory.getLong((rows[i] & ADDRESS_MASK) + field.offsets[getFormat(rows[i])]);
             }
-        } else {
-            for (int i = 0; i < count; i++) {
-                words[i] = decodeWord(words[i], shifts[getFormat(rows[i])], bases[getFormat(rows[i])], rows[i]);
+            for (int i = start; i < end; i++) {
+                int format = getFormat(rows[i]);
+                words[i] = decodeWord(words[i], field.shifts[format], field.bases[format], rows[i]);
             }
+            return false;
         }
+        int offset = field.offsets[lastFormat];
+        for (int i = start; i < end; i++) {
+            words[i] = Memory.getLong((rows[i] & ADDRESS_MASK) + offset);
+        }
+        int shift = field.shifts[lastFormat];
+        long base = field.bases[lastFormat];
+        for (int i = start; i < end; i++) {
+            words[i] = decodeWord(words[i], shift, base, rows[i]);
+        }
+        return true;
     }
 
     private static long decodeWord(long stored, int shift, long base, long row) {

@@ -19,6 +19,7 @@ import io.bullpen.state.Memory;
 import io.bullpen.state.RecordTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -50,7 +51,9 @@ public final class RowHistory implements KeyedStructure {
     private final ChunkDecoder decoder;
     private final HistoryTrimmer trimmer;
     private final KeyRecord copy;
+    private final SlotTable slots;
     private final TileRecords tileRecords;
+    private final List<Runnable> growthListeners = new ArrayList<>();
 
     /** The keys whose directories have been full since the last {@link #trimKeys}. */
     private final IntArrayList fullKeyIds = new IntArrayList();
@@ -58,6 +61,7 @@ public final class RowHistory implements KeyedStructure {
     private long[] addresses = {};
     private long latestNanos = Long.MIN_VALUE;
     private int maxRowCount;
+    private boolean hasGrown;
 
     /** {@code epoch} is the latest start of the calls that read the history. */
     public RowHistory(
@@ -73,12 +77,13 @@ public final class RowHistory implements KeyedStructure {
         this.epoch = epoch;
         this.encoder = encoder;
         records = state.openTable(name);
-        formats = new RowFormats(types);
+        formats = new RowFormats(types.size());
+        slots = new SlotTable(retention.storesSlots() ? state.openTable(name + " slots") : state.openCacheTable(name));
         chunks = new ChunkLog(state.openLog(name + " chunks"), formats, getLaneCount());
         decoder = new ChunkDecoder(chunks, formats, types.size(), getLaneCount());
-        trimmer = new HistoryTrimmer(records, chunks, formats, decoder, retention);
+        trimmer = new HistoryTrimmer(records, chunks, formats, decoder, slots, retention);
         copy = new KeyRecord(records, chunks);
-        tileRecords = new TileRecords(chunks);
+        tileRecords = new TileRecords(chunks, slots);
     }
 
     public int getLaneCount() {
@@ -95,9 +100,17 @@ public final class RowHistory implements KeyedStructure {
         return maxRowCount;
     }
 
-    /** Returns a number above all key IDs. */
-    public int getKeyLimit() {
-        return state.getKeys().size();
+    public SlotTable getSlots() {
+        return slots;
+    }
+
+    public Retention getRetention() {
+        return retention;
+    }
+
+    /** {@code listener} runs before each tile in which the bounds or {@link #getMaxRowCount} may have grown, and may open slots. */
+    public void addGrowthListener(Runnable listener) {
+        growthListeners.add(listener);
     }
 
     /** {@code listener} gets the ID of each key whose rows are all removed. */
@@ -108,17 +121,30 @@ public final class RowHistory implements KeyedStructure {
     public void writeHeader(ByteWriter target) {
         target.writeVarint(maxRowCount);
         formats.writeTo(target);
+        slots.writeTo(target);
     }
 
     public void readHeader(ByteReader source) {
         maxRowCount = source.readVarintAsInt();
         formats.readFrom(source);
+        slots.readFrom(source);
     }
 
-    /** Appends the rows of {@code selection}, which {@code rows} holds. Cursors can read them until {@link #trimKeys}. */
+    /** Notes values of {@code column} that frames will get, whether or not they are appended. */
+    public void admitValues(int column, ValueBounds bounds) {
+        hasGrown |= formats.admitValues(column, bounds);
+    }
+
+    /** Appends the rows of {@code selection}, which {@code rows} holds, and whose values have been admitted. Cursors can read them until {@link #trimKeys}. */
     public void appendTile(RowSelection selection, RowBuffer rows) {
         appendRuns(selection.getKeyIds(), selection.getStarts(), selection.getRunCount(), rows, epoch);
-        tileRecords.loadRecords(selection, addresses);
+        if (hasGrown || retention.isRange()) {
+            hasGrown = false;
+            growthListeners.forEach(Runnable::run);
+        }
+        if (!slots.isEmpty()) {
+            tileRecords.loadRecords(selection, addresses);
+        }
     }
 
     /** Appends the rows of one key between two tiles. All calls see them. */
@@ -141,7 +167,7 @@ public final class RowHistory implements KeyedStructure {
 
     @Override
     public long getLiveBytes() {
-        return records.getLiveBytes() + chunks.getLiveBytes();
+        return records.getLiveBytes() + chunks.getLiveBytes() + slots.getLiveBytes();
     }
 
     @Override
@@ -155,7 +181,12 @@ public final class RowHistory implements KeyedStructure {
     }
 
     @Override
-    public void sweepKey(int keyId) {
+    public boolean isFragmented() {
+        return chunks.isFragmented();
+    }
+
+    @Override
+    public void sweepKey(int keyId, long record) {
         trimmer.sweepKey(keyId, latestNanos);
     }
 
@@ -219,8 +250,10 @@ public final class RowHistory implements KeyedStructure {
         }
     }
 
-    void addCursor(KeySlots slots) {
-        trimmer.addCursor(slots);
+    int openCursorSlot(String name) {
+        int offset = slots.openSlot(name);
+        trimmer.addCursor(offset);
+        return offset;
     }
 
     RowFormats getFormats() {
@@ -264,14 +297,16 @@ public final class RowHistory implements KeyedStructure {
     }
 
     private void appendRows(int keyId, RowBuffer rows, long rowEpoch) {
-        trimmer.resetKey(keyId);
+        slots.removeKey(keyId);
+        for (int column = 0; column < types.size(); column++) {
+            admitValues(column, ValueBounds.measureValues(rows.columns[column], rows.rowCount, types.get(column)));
+        }
         appendRuns(new int[] {keyId}, new int[] {0, rows.rowCount}, 1, rows, rowEpoch);
         trimKeys();
     }
 
     /** Leaves the record of each run in {@link #addresses}. */
     private void appendRuns(int[] keyIds, int[] starts, int runCount, RowBuffer rows, long rowEpoch) {
-        formats.admitValues(rows);
         formats.packRows(rows);
         if (retention.isRange()) {
             latestNanos = Math.max(latestNanos, rows.columns[0].getWords()[rows.rowCount - 1]);

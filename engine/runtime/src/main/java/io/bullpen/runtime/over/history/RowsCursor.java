@@ -1,20 +1,30 @@
 package io.bullpen.runtime.over.history;
 
 import io.bullpen.runtime.over.block.RowSelection;
+import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.state.Memory;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A frame of the last {@code limit} rows. The row that leaves it is the one {@code limit} rows before the one that enters. */
+/**
+ * A frame of the last {@code limit} rows. The row that leaves it is the one {@code limit} rows before the one that enters. In a long
+ * run that is mostly a row of the tile, which the history need not have.
+ */
 public final class RowsCursor extends FrameCursor {
-    /** The reference of a row that counts as NULL. */
-    private static final long NO_ROW = Long.MIN_VALUE | Memory.ZEROS;
+    /** Rows are listed in groups of this size, so that a short run has no branch that depends on its length. */
+    private static final int GROUP_ROWS = 4;
+
+    /** Fewer leaving rows of the tile are read from the history, if it has them. */
+    private static final int MIN_COPIED_ROWS = 16;
 
     private final int limit;
     private final boolean findsFirstRows;
 
-    /** If {@code findsFirstRows}, the first row of a frame is the one that leaves it, or would do so if it were full. */
+    /**
+     * If {@code findsFirstRows}, the first row of a frame is the one that leaves it, or would do so if it were full. The history must
+     * then have all rows of each tile.
+     */
     public RowsCursor(Source source, int limit, boolean findsFirstRows) {
         super(source);
         this.limit = limit;
@@ -43,6 +53,22 @@ public final class RowsCursor extends FrameCursor {
     }
 
     @Override
+    public void readLeavingValues(int column, ValueArray entering, ValueArray target) {
+        Frames frames = advanceFrames();
+        int rowCount = getRows().readSelection().getRowCount();
+        RowFormats formats = history.getFormats();
+        formats.resetValues(column, rowCount, target);
+        int row = 0;
+        for (int index = 0; index < frames.copiedRanges.size(); index += 2) {
+            int start = frames.copiedRanges.getInt(index);
+            formats.readValues(column, frames.leavingRows, row, start, target);
+            row = frames.copiedRanges.getInt(index + 1);
+            target.copyValues(entering, start - limit, start, row - start);
+        }
+        formats.readValues(column, frames.leavingRows, row, rowCount, target);
+    }
+
+    @Override
     int getRowLimit() {
         return limit;
     }
@@ -50,86 +76,94 @@ public final class RowsCursor extends FrameCursor {
     @Override
     void slideFrames(RowSelection selection, Frames frames, Walk walk) {
         int rowCount = selection.getRowCount();
-        frames.leavingRows = LongArrays.grow(frames.leavingRows, rowCount, 0);
-        int count = listFullRuns(selection, walk);
-        long noRow = NO_ROW | (long) history.getFormats().getCurrentFormat() << RowFormats.ADDRESS_BITS;
-        loadFirstChunks(selection, walk, count);
-        if (count == 0 || (selection.hasLongRuns() && !findsFirstRows)) {
-            Arrays.fill(frames.leavingRows, 0, rowCount, noRow);
-            for (int i = 0; i < count; i++) {
-                slideRun(selection, walk, walk.runs[i], frames.leavingRows);
-            }
-        } else {
-            slideRows(selection, walk, frames.leavingRows);
-        }
-        for (int i = 0; i < count; i++) {
-            int run = walk.runs[i];
-            int start = walk.chunkPositions[run] + Long.numberOfTrailingZeros(walk.remainingBits[run]);
-            walk.slots[run] = toSlot(getSize(walk.slots[run]), start);
-        }
-        if (findsFirstRows) {
-            frames.firstRows = LongArrays.grow(frames.firstRows, rowCount, 0);
-            for (int row = 0; row < rowCount; row++) {
-                frames.firstRows[row] = frames.leavingRows[row] & Long.MAX_VALUE;
-            }
+        frames.leavingRows = LongArrays.grow(frames.leavingRows, rowCount + GROUP_ROWS, 0);
+        frames.copiedRanges.clear();
+        int count = listFullRuns(selection, frames, walk);
+        loadFirstChunks(walk, count);
+        long noRow = (long) history.getFormats().getCurrentFormat() << RowFormats.ADDRESS_BITS | Memory.ZEROS;
+        Arrays.fill(frames.leavingRows, 0, rowCount, noRow | Long.MIN_VALUE);
+        frames.firstRows = LongArrays.grow(frames.firstRows, findsFirstRows ? rowCount : 0, 0);
+        int maxListedCount =
+                findsFirstRows ? rowCount : limit + (getRows().getTile().hasLongRuns() ? 0 : MIN_COPIED_ROWS);
+        for (int index = 0; index < count; index++) {
+            slideRun(selection, frames, walk, index, maxListedCount, noRow | Long.MIN_VALUE);
         }
     }
 
-    /** Lists the runs that read the history, and gives the others a chunk that is never left. Stores the new sizes in the slots. */
-    private int listFullRuns(RowSelection selection, Walk walk) {
+    /** Lists the runs that read the history, and stores the new size of each frame. */
+    private int listFullRuns(RowSelection selection, Frames frames, Walk walk) {
         int[] starts = selection.getStarts();
+        int[] tileRuns = selection.getTileRuns();
         int threshold = findsFirstRows ? 0 : limit;
         int count = 0;
-        for (int run = 0; run < selection.getRunCount(); run++) {
-            long slot = walk.slots[run];
+        for (int run = 0, runCount = selection.getRunCount(); run < runCount; run++) {
+            long slot = frames.previousSlots[run];
             int size = getSize(slot) + starts[run + 1] - starts[run];
-            walk.sizes[run] = getSize(slot);
-            walk.slots[run] = toSlot(Math.min(size, limit), getStart(slot));
+            Memory.putLong(frames.slotRecords[run] + slotOffset, toSlot(Math.min(size, limit), getStart(slot)));
             walk.runs[count] = run;
+            walk.tileRuns[count] = tileRuns[run];
+            walk.chunkPositions[count] = getStart(slot);
             count += (threshold - size) >>> 31;
-        }
-        if (count < selection.getRunCount()) {
-            long noRow = (long) history.getFormats().getCurrentFormat() << RowFormats.ADDRESS_BITS;
-            Arrays.fill(walk.remainingBits, 0, selection.getRunCount(), 1);
-            Arrays.fill(walk.chunkRows, 0, selection.getRunCount(), noRow);
         }
         return count;
     }
 
-    /** Has no branch that depends on the length of a run, or on whether its frame is full. */
-    private void slideRows(RowSelection selection, Walk walk, long[] leavingRows) {
-        int[] runsByRow = selection.getRunsByRow();
-        long[] remainingBits = walk.remainingBits;
-        long[] chunkRows = walk.chunkRows;
-        int[] rowSizes = walk.rowSizes;
-        int[] sizes = walk.sizes;
-        for (int row = 0, rowCount = selection.getRowCount(); row < rowCount; row++) {
-            int run = runsByRow[row];
-            long bits = remainingBits[run];
-            if (bits == 0) {
-                bits = enterNextChunk(walk, run, selection.getTileRuns()[run]);
-            }
-            int growingMask = (sizes[run]++ - limit) >> 31;
-            leavingRows[row] = (chunkRows[run] + (long) Long.numberOfTrailingZeros(bits) * rowSizes[run])
-                    | (growingMask & Long.MIN_VALUE);
-            remainingBits[run] = bits & ((bits - 1) | growingMask);
+    /** Lists the leaving rows of a run, and stores the start of its frame. One above {@code maxListedCount} rows gets a copied range. */
+    private void slideRun(RowSelection selection, Frames frames, Walk walk, int index, int maxListedCount, long noRow) {
+        int run = walk.runs[index];
+        int start = selection.getStarts()[run];
+        int runEnd = selection.getStarts()[run + 1];
+        int end = runEnd - start > maxListedCount ? start + limit : runEnd;
+        int firstFullRow = start + limit - getSize(frames.previousSlots[run]);
+        if (findsFirstRows) {
+            Arrays.fill(frames.firstRows, start, Math.min(firstFullRow, end), findNextRow(walk, index));
+        }
+        listLeavingRows(walk, index, firstFullRow, end, frames.leavingRows);
+        for (int i = 0; i < GROUP_ROWS - 1; i++) {
+            frames.leavingRows[end + i] = noRow;
+        }
+        int position = walk.chunkPositions[index] + Long.numberOfTrailingZeros(walk.remainingBits[index]);
+        if (end < runEnd) {
+            frames.copiedRanges.add(end);
+            frames.copiedRanges.add(runEnd);
+            position = records.findPosition(walk.tileRuns[index], selection.getTileRows()[runEnd - limit]);
+        }
+        Memory.putInt(frames.slotRecords[run] + slotOffset, position);
+        if (findsFirstRows && firstFullRow < end) {
+            System.arraycopy(frames.leavingRows, firstFullRow, frames.firstRows, firstFullRow, end - firstFullRow);
         }
     }
 
-    private void slideRun(RowSelection selection, Walk walk, int run, long[] leavingRows) {
-        int end = selection.getStarts()[run + 1];
-        long bits = walk.remainingBits[run];
-        for (int row = selection.getStarts()[run] + limit - walk.sizes[run]; row < end; ) {
-            if (bits == 0) {
-                bits = enterNextChunk(walk, run, selection.getTileRuns()[run]);
-            }
-            long firstRow = walk.chunkRows[run];
-            long rowSize = walk.rowSizes[run];
-            for (int chunkEnd = Math.min(end, row + Long.bitCount(bits)); row < chunkEnd; row++) {
-                leavingRows[row] = firstRow + Long.numberOfTrailingZeros(bits) * rowSize;
-                bits &= bits - 1;
-            }
+    private long findNextRow(Walk walk, int index) {
+        if (walk.remainingBits[index] == 0) {
+            walk.remainingBits[index] = enterNextChunk(walk, index);
         }
-        walk.remainingBits[run] = bits;
+        return walk.chunkRows[index]
+                + (long) Long.numberOfTrailingZeros(walk.remainingBits[index]) * walk.rowSizes[index];
+    }
+
+    /** Writes the next rows of the lane from {@code start} to {@code end}, and overwrites up to three further elements. */
+    private void listLeavingRows(Walk walk, int index, int start, int end, long[] leavingRows) {
+        long bits = walk.remainingBits[index];
+        for (int row = start; row < end; ) {
+            if (bits == 0) {
+                bits = enterNextChunk(walk, index);
+            }
+            long firstRow = walk.chunkRows[index];
+            long rowSize = walk.rowSizes[index];
+            int count = Math.min(end - row, Long.bitCount(bits));
+            long groupBits = bits;
+            int groupRow = row;
+            row += count;
+            do {
+                for (int i = 0; i < GROUP_ROWS; i++) {
+                    leavingRows[groupRow + i] = firstRow + Long.numberOfTrailingZeros(groupBits) * rowSize;
+                    groupBits &= groupBits - 1;
+                }
+                groupRow += GROUP_ROWS;
+            } while (groupRow < row);
+            bits = Long.expand(-2L << (count - 1), bits);
+        }
+        walk.remainingBits[index] = bits;
     }
 }

@@ -2,38 +2,46 @@ package io.bullpen.runtime.over.history;
 
 import static io.bullpen.runtime.over.history.ChunkLog.CHUNK_SHIFT;
 
+import io.bullpen.runtime.over.block.RankedMask;
 import io.bullpen.runtime.over.block.RowSelection;
 import io.bullpen.state.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
-/** The headers of the records to which a history has appended the current tile, by run of the tile. All its cursors read them. */
+/** The records of the keys to which a history has appended the current tile, by run of the tile. All its cursors read them. */
 final class TileRecords {
     private final ChunkLog chunks;
+    private final SlotTable slots;
+    private final RankedMask appendedRows = new RankedMask();
 
     long[] records = {};
-    long[] directories = {};
+    long[] slotRecords = {};
     int[] firstPositions = {};
-    int[] sealedCounts = {};
 
     /** The position of the run's first row. */
     int[] runPositions = {};
 
-    TileRecords(ChunkLog chunks) {
+    /** The position of each row of the run, minus its index among the appended rows. */
+    private int[] positionOffsets = {};
+
+    private long[] directories = {};
+    private int[] sealedCounts = {};
+    private long openChunkOffset;
+
+    TileRecords(ChunkLog chunks, SlotTable slots) {
         this.chunks = chunks;
+        this.slots = slots;
     }
 
-    /** {@code addresses} has the record of each run of {@code selection}, after its rows were appended. */
+    /** {@code addresses} has the record of each run of {@code selection}, after its rows were appended, and is overwritten. */
     void loadRecords(RowSelection selection, long[] addresses) {
         int[] tileRuns = selection.getTileRuns();
         int[] starts = selection.getStarts();
-        int length = tileRuns[selection.getRunCount() - 1] + 1;
-        records = LongArrays.grow(records, length, 0);
-        directories = LongArrays.grow(directories, length, 0);
-        firstPositions = IntArrays.grow(firstPositions, length, 0);
-        sealedCounts = IntArrays.grow(sealedCounts, length, 0);
-        runPositions = IntArrays.grow(runPositions, length, 0);
-        for (int run = 0; run < selection.getRunCount(); run++) {
+        int runCount = selection.getRunCount();
+        reserveRuns(tileRuns[runCount - 1] + 1);
+        appendedRows.copyFrom(selection.getMask());
+        openChunkOffset = ChunkLog.toReference(chunks.getCurrentTag(), KeyRecord.OPEN_CHUNK);
+        for (int run = 0; run < runCount; run++) {
             int tileRun = tileRuns[run];
             long record = addresses[run];
             int first = Memory.getInt(record + KeyRecord.FIRST);
@@ -42,20 +50,64 @@ final class TileRecords {
             directories[tileRun] = record + Memory.getInt(record + KeyRecord.DIRECTORY_OFFSET);
             firstPositions[tileRun] = first;
             sealedCounts[tileRun] = (end - first) >>> CHUNK_SHIFT;
-            runPositions[tileRun] = end - (starts[run + 1] - starts[run]);
+            positionOffsets[tileRun] = end - starts[run + 1];
+            runPositions[tileRun] = end - starts[run + 1] + starts[run];
         }
+        int[] keyIds = selection.getKeyIds();
+        slots.writeRecords(keyIds, runCount, addresses);
+        for (int run = 0; run < runCount; run++) {
+            int tileRun = tileRuns[run];
+            slotRecords[tileRun] =
+                    slots.upgradeRecord(keyIds[run], addresses[run], runPositions[tileRun] != firstPositions[tileRun]);
+        }
+    }
+
+    /** Returns the position of a row of the tile that has been appended. */
+    int findPosition(int tileRun, int tileRow) {
+        return positionOffsets[tileRun] + appendedRows.countRowsBefore(tileRow);
     }
 
     /** Returns the reference of the chunk that has {@code position}. */
     long findChunk(int tileRun, int position) {
         int index = (position - firstPositions[tileRun]) >>> CHUNK_SHIFT;
-        if (index < sealedCounts[tileRun]) {
-            return chunks.findChunk(Memory.getLong(directories[tileRun] + (long) index * Long.BYTES));
+        return index < sealedCounts[tileRun]
+                ? chunks.findChunk(Memory.getLong(directories[tileRun] + (long) index * Long.BYTES))
+                : getOpenChunk(tileRun, index);
+    }
+
+    /**
+     * Writes the reference of the chunk of each of the first {@code count} of {@code positions} to {@code target}. It is {@link #findChunk} in
+     * loops whose cache misses overlap, and loads evicted pages as one batch.
+     */
+    void findChunks(int[] tileRuns, int[] positions, int count, ChunkLog.Batch batch, long[] target) {
+        batch.reserveChunks(count);
+        int sealedCount = 0;
+        for (int i = 0; i < count; i++) {
+            int tileRun = tileRuns[i];
+            int index = (positions[i] - firstPositions[tileRun]) >>> CHUNK_SHIFT;
+            batch.entries[sealedCount] = directories[tileRun] + (long) index * Long.BYTES;
+            batch.indexes[sealedCount] = i;
+            sealedCount += (index - sealedCounts[tileRun]) >>> 31;
+            target[i] = records[tileRun] + openChunkOffset;
         }
+        chunks.resolveEntries(batch, sealedCount, target);
+    }
+
+    private long getOpenChunk(int tileRun, int index) {
         if (index > sealedCounts[tileRun]) {
-            throw new IllegalStateException("position %d is in chunk %d of a key that has %d sealed chunks"
-                    .formatted(position, index, sealedCounts[tileRun]));
+            throw new IllegalStateException("a cursor is in chunk %d of a key that has %d sealed chunks"
+                    .formatted(index, sealedCounts[tileRun]));
         }
-        return ChunkLog.toReference(chunks.getCurrentTag(), records[tileRun] + KeyRecord.OPEN_CHUNK);
+        return records[tileRun] + openChunkOffset;
+    }
+
+    private void reserveRuns(int length) {
+        records = LongArrays.grow(records, length, 0);
+        slotRecords = LongArrays.grow(slotRecords, length, 0);
+        directories = LongArrays.grow(directories, length, 0);
+        firstPositions = IntArrays.grow(firstPositions, length, 0);
+        sealedCounts = IntArrays.grow(sealedCounts, length, 0);
+        runPositions = IntArrays.grow(runPositions, length, 0);
+        positionOffsets = IntArrays.grow(positionOffsets, length, 0);
     }
 }

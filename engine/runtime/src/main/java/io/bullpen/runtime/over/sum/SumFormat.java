@@ -62,9 +62,9 @@ public sealed interface SumFormat permits CountFormat, WordFormat, WideFormat, D
         }
     }
 
-    /** Returns the sum with the digits {@code lower} and {@code upper}, or null unless it is one of integers. */
-    default @Nullable FrameSum joinDigits(long lower, long upper) {
-        return null;
+    /** Returns the sum with the digits {@code lower} and {@code upper}, which must be one of integers. */
+    default FrameSum joinDigits(long lower, long upper) {
+        throw new UnsupportedOperationException(this + " holds no integers");
     }
 
     /** Returns the digit of {@code sum} at {@code index}. It is the inverse of {@link #joinDigits}. */
