@@ -148,7 +148,9 @@ public final class EntryLog extends PagedStructure {
     /** Discards one entry. The log can then no longer be iterated, or cut with {@link #discardBefore}. */
     public void discardEntry(long position, int byteCount) {
         space.acquire();
-        discardBytes(getPage(position >>> MAX_PAGE_SHIFT), Memory.alignSize(byteCount));
+        StatePage page = getPage(position >>> MAX_PAGE_SHIFT);
+        page.noteDiscardedRange((int) position & OFFSET_MASK, Memory.alignSize(byteCount));
+        discardBytes(page, Memory.alignSize(byteCount));
     }
 
     @Override

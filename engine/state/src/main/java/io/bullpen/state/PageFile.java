@@ -1,7 +1,9 @@
 package io.bullpen.state;
 
 import io.bullpen.data.ByteSlice;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,23 +17,22 @@ import org.jspecify.annotations.Nullable;
 public final class PageFile {
     private final StateStore store;
     private final int number;
-    private final boolean longLived;
     private final List<Extent> frozenPages = new ArrayList<>();
     private final List<StatePage> restoredPages = new ArrayList<>();
     private final AtomicInteger missingPageCount = new AtomicInteger();
+    private final AtomicLong liveBytes = new AtomicLong();
     private final AtomicLong referencedBytes = new AtomicLong();
     private volatile @Nullable Runnable fetcher;
     private volatile boolean retired;
     private int frozenBytes;
 
-    /** The first {@code length} bytes of {@code page}, which never change. */
-    private record Extent(StatePage page, int length) {}
+    /** The first {@code length} bytes of {@code page}, which never change, and the offset and length of each discarded range in them. */
+    private record Extent(StatePage page, int length, IntList discardedRanges) {}
 
     /** Where a checkpoint has the first {@code length} bytes of a page. */
     record Location(PageFile file, int offset, int length) {}
 
-    PageFile(StateStore store, int number, boolean longLived) {
-        this.longLived = longLived;
+    PageFile(StateStore store, int number) {
         this.store = store;
         this.number = number;
     }
@@ -41,9 +42,9 @@ public final class PageFile {
         return number;
     }
 
-    /** Returns false for a new file of changed records, whose size depends little on the interval between checkpoints. */
-    public boolean isLongLived() {
-        return longLived;
+    /** Returns the bytes of the records and entries that the checkpoints since the last call have named in this file. */
+    public long takeLiveBytes() {
+        return liveBytes.getAndSet(0);
     }
 
     /** Returns the bytes of the pages that still exist, and that no later file has. */
@@ -56,7 +57,7 @@ public final class PageFile {
         return !frozenPages.isEmpty();
     }
 
-    /** Returns the contents of a frozen file, and releases its pages. */
+    /** Returns the contents of a frozen file, and releases its pages. Most garbage is zeros there, which compression removes. */
     public synchronized ByteSlice takeBytes() {
         if (frozenPages.isEmpty()) {
             throw new IllegalStateException("the pages of file %d have been released".formatted(number));
@@ -65,6 +66,11 @@ public final class PageFile {
         int offset = 0;
         for (Extent extent : frozenPages) {
             extent.page().copyBytes(0, new ByteSlice(bytes, offset, extent.length()));
+            IntList ranges = extent.discardedRanges();
+            for (int i = 0; i < ranges.size(); i += 2) {
+                int start = offset + ranges.getInt(i);
+                Arrays.fill(bytes, start, start + ranges.getInt(i + 1), (byte) 0);
+            }
             offset += extent.length();
         }
         releasePages();
@@ -110,7 +116,11 @@ public final class PageFile {
         return retired;
     }
 
-    synchronized int getFrozenBytes() {
+    void addLiveBytes(long byteCount) {
+        liveBytes.addAndGet(byteCount);
+    }
+
+    public synchronized int getFrozenBytes() {
         return frozenBytes;
     }
 
@@ -120,7 +130,7 @@ public final class PageFile {
             store.setFrozen(this, true);
         }
         page.retain();
-        frozenPages.add(new Extent(page, page.length));
+        frozenPages.add(new Extent(page, page.length, page.takeDiscardedRanges()));
         frozenBytes += page.length;
         return new Location(this, frozenBytes - page.length, page.length);
     }

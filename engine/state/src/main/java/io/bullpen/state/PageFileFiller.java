@@ -24,7 +24,7 @@ final class PageFileFiller {
         PageFile file = longLived ? longLivedFile : shortLivedFile;
         int maxFileBytes = Math.max(MIN_FILE_BYTES, MAX_FILE_PAGES * store.getMaxPageBytes());
         if (file == null || !file.isFrozen() || file.getFrozenBytes() + page.length > maxFileBytes) {
-            file = store.createPageFile(longLived);
+            file = store.createPageFile();
         }
         if (longLived) {
             longLivedFile = file;

@@ -496,6 +496,7 @@ public final class RecordTable extends PagedStructure {
     private void discardRecord(long word) {
         StatePage page = getPage(word);
         int size = getSize(word);
+        page.noteDiscardedRange(getOffset(word), size);
         page.liveBytes -= size;
         liveBytes -= size;
         newGarbageBytes += size;

@@ -101,6 +101,7 @@ public final class StateFreezer {
                 lastFile = location.file();
                 namedFiles.add(lastFile);
             }
+            location.file().addLiveBytes(page.liveBytes);
             nextIndex = page.index + 1;
         }
     }

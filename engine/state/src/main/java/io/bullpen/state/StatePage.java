@@ -1,6 +1,8 @@
 package io.bullpen.state;
 
 import io.bullpen.data.ByteSlice;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -15,11 +17,14 @@ final class StatePage {
     private static final long NO_FRAME = 0;
     private static final long NOT_WRITTEN = -1;
 
+    /** The note of a shorter range would take too much of the heap for what it saves. */
+    private static final int MIN_NOTED_BYTES = 64;
+
     final PagedStructure owner;
     final long index;
     final int capacity;
 
-    /** The bytes in use. Only the thread that uses the space changes this and the next three fields. */
+    /** The bytes in use. Only the thread that uses the space changes this and the next four fields. */
     int length;
 
     int liveBytes;
@@ -29,6 +34,9 @@ final class StatePage {
 
     /** The reads of single records since the page was last loaded. */
     int recordReadCount;
+
+    /** The offset and the length of each range that was discarded before the page was frozen. */
+    private @Nullable IntArrayList discardedRanges;
 
     // The lock of the cache guards these three.
     @Nullable
@@ -63,6 +71,21 @@ final class StatePage {
 
     boolean isResident() {
         return frame != NO_FRAME;
+    }
+
+    /** Notes that {@code byteCount} bytes at {@code offset} will never be read again, so that they need not be uploaded. */
+    void noteDiscardedRange(int offset, int byteCount) {
+        if (!frozen && byteCount >= MIN_NOTED_BYTES) {
+            discardedRanges = discardedRanges == null ? new IntArrayList(4) : discardedRanges;
+            discardedRanges.add(offset);
+            discardedRanges.add(byteCount);
+        }
+    }
+
+    IntList takeDiscardedRanges() {
+        IntList ranges = discardedRanges == null ? IntList.of() : discardedRanges;
+        discardedRanges = null;
+        return ranges;
     }
 
     /** Returns true while only the file of a checkpoint has the bytes. */

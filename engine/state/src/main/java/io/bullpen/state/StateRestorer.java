@@ -70,7 +70,7 @@ public final class StateRestorer {
             int length = source.readVarintAsInt();
             int liveBytes = length - source.readVarintAsInt();
             fileNumber += source.readVarintAsInt();
-            PageFile file = filesByNumber.computeIfAbsent(fileNumber, _ -> store.createPageFile(/* longLived= */ true));
+            PageFile file = filesByNumber.computeIfAbsent(fileNumber, _ -> store.createPageFile());
             StatePage page = structure.addRestoredPage(index, length, liveBytes);
             page.liveBytes = liveBytes;
             page.markMissing(new PageFile.Location(file, source.readVarintAsInt(), length));

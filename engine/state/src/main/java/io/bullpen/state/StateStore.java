@@ -150,8 +150,8 @@ public final class StateStore implements AutoCloseable {
         return checkpointFiller;
     }
 
-    PageFile createPageFile(boolean longLived) {
-        return new PageFile(this, nextFileNumber.getAndIncrement(), longLived);
+    PageFile createPageFile() {
+        return new PageFile(this, nextFileNumber.getAndIncrement());
     }
 
     /** Records whether {@code pageFile} keeps pages, which {@link #close} releases. */

@@ -97,7 +97,11 @@ public final class CheckpointCollector {
         Checkpoint checkpoint = new Checkpoint(position, whole.replayPoints(), whole.taskStates(), whole.indexFiles());
 
         scope.whenDone(store.commitCheckpoint(checkpoint), _ -> {
-            timer.completeCheckpoint(whole.changedBytes() / checkpoint.countTasks());
+            timer.completeCheckpoint(
+                    whole.supersededBytes(),
+                    checkpoint.replayPoints().stream()
+                            .mapToLong(point -> point.counts().accepted())
+                            .sum());
             LOGGER.debug(
                     "checkpoint_time={} end={}",
                     TimeUnit.NANOSECONDS.toMillis(position.timeNanos()),
@@ -107,7 +111,7 @@ public final class CheckpointCollector {
                     checkpoint.replayPoints(),
                     scope.getEpochMillis(),
                     timer.getAgeMillis(),
-                    whole.changedBytes() + whole.appendedBytes());
+                    whole.uploadedBytes());
         });
     }
 }

@@ -8,6 +8,7 @@ import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointWriter.Target;
 import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.host.TaskHost;
+import io.bullpen.dataflow.host.UploadQueue;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.CheckpointPart;
@@ -51,6 +52,7 @@ public final class CheckpointStore {
     /** Uploads advance here, so that they neither wait for a step nor delay one. */
     private final Scope uploadScope;
 
+    private final UploadQueue uploadQueue;
     private final Executor fetchExecutor;
     private final PageStore pages;
     private final LogWriter writer;
@@ -84,7 +86,8 @@ public final class CheckpointStore {
         fetchExecutor = storage.blobs() == null
                 ? host.getTransferExecutor()
                 : storage.blobs().getExecutor();
-        Scheduler uploadThread = host.getUploadThread(task.shard());
+        uploadQueue = host.getUploadQueue(task.shard());
+        Scheduler uploadThread = uploadQueue.getThread();
         uploadScope = new Scope(uploadThread, failure -> scope.execute(() -> scope.fail(failure)));
         scope.addCloseAction(() -> uploadThread.execute(uploadScope::close));
         files = new CheckpointWriter(storage, uploadScope, writer, settings.maxStepBytes());
@@ -177,8 +180,8 @@ public final class CheckpointStore {
     private static CheckpointPart.TaskFiles describeFiles(Checkpoint.StateFile file, PageUploader.Upload upload) {
         return new CheckpointPart.TaskFiles(
                 file.withManifest(upload.manifest()),
-                file.byteCount() + upload.changedBytes(),
-                upload.uploadedBytes() - upload.changedBytes());
+                file.byteCount() + upload.uploadedBytes(),
+                file.byteCount() + upload.supersededBytes());
     }
 
     private CompletableFuture<StoredState> loadTaskState(
@@ -262,7 +265,10 @@ public final class CheckpointStore {
     private PageUploader createPageUploader() {
         int stateWriterCount = Math.ceilDiv(task.getShardCount() - PAGE_PARTITION_COUNT, PARTITION_COUNT);
         return new PageUploader(
-                uploadScope, files, Math.ceilDiv(task.getShardCount(), PAGE_PARTITION_COUNT) + stateWriterCount);
+                uploadScope,
+                uploadQueue,
+                files,
+                Math.ceilDiv(task.getShardCount(), PAGE_PARTITION_COUNT) + stateWriterCount);
     }
 
     static int getStatePartition(int shard) {

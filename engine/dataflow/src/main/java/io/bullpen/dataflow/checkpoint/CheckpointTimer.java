@@ -6,8 +6,11 @@ import java.util.concurrent.TimeUnit;
 
 /** When and where the last checkpoint began. One checkpoint is open at a time. The sequencer and shard 0 call it from their threads. */
 public final class CheckpointTimer {
-    /** A changed byte costs a worker and a broker about 10 ns, so this rate takes 4% of a thread. */
-    private static final long TASK_BYTES_PER_MILLI = 4000;
+    /** Checkpoints may upload this much per event that the next one supersedes. Each byte costs a worker and a broker about 10 ns. */
+    private static final long SUPERSEDED_BYTES_PER_EVENT = 4;
+
+    /** This much is allowed however few events arrive. */
+    private static final long MIN_SUPERSEDED_BYTES_PER_MILLI = 2000;
 
     /** Bounds the replay of a recovery. */
     private static final long MAX_AFFORDABLE_INTERVAL_MILLIS = 30_000;
@@ -21,7 +24,12 @@ public final class CheckpointTimer {
     private long openedMillis;
     private Phase phase = Phase.IDLE;
     private boolean suspended;
-    private long lastBytesPerTask;
+    private long affordableIntervalMillis;
+
+    /** The accepted records below the last complete checkpoint of this timer, and when that began. */
+    private long completeEventCount = Long.MAX_VALUE;
+
+    private long completeOpenedMillis;
 
     private enum Phase {
         IDLE,
@@ -102,13 +110,21 @@ public final class CheckpointTimer {
         return true;
     }
 
-    /** Returns the interval at which checkpoints of the last one's size cost little. */
+    /** Returns the interval at which the state that changes all the time costs little to upload. */
     public synchronized long getAffordableIntervalMillis() {
-        return Math.min(lastBytesPerTask / TASK_BYTES_PER_MILLI, MAX_AFFORDABLE_INTERVAL_MILLIS);
+        return affordableIntervalMillis;
     }
 
-    public synchronized void completeCheckpoint(long bytesPerTask) {
-        lastBytesPerTask = bytesPerTask;
+    /** The checkpoint no longer needs {@code supersededBytes} that the previous one uploaded, and has {@code eventCount} records below it. */
+    public synchronized void completeCheckpoint(long supersededBytes, long eventCount) {
+        long bytesPerMilli = SUPERSEDED_BYTES_PER_EVENT
+                * Math.max(0, eventCount - completeEventCount)
+                / Math.max(1, openedMillis - completeOpenedMillis);
+        affordableIntervalMillis = Math.min(
+                supersededBytes / Math.max(bytesPerMilli, MIN_SUPERSEDED_BYTES_PER_MILLI),
+                MAX_AFFORDABLE_INTERVAL_MILLIS);
+        completeEventCount = eventCount;
+        completeOpenedMillis = openedMillis;
         phase = Phase.IDLE;
         completePosition = position;
     }

@@ -50,6 +50,10 @@ final class CheckpointWriter {
         return Math.clamp(bufferBytes / MAX_BLOB_BYTES, 1, MAX_CONCURRENT_BLOBS);
     }
 
+    boolean writesToLog() {
+        return storage.blobs() == null;
+    }
+
     /** Returns how many files of one blob can be written at a time. */
     int countConcurrentWrites() {
         return storage.blobs() == null ? 1 : countConcurrentBlobs(maxBufferBytes);

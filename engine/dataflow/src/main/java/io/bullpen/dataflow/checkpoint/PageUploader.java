@@ -2,6 +2,7 @@ package io.bullpen.dataflow.checkpoint;
 
 import io.bullpen.catalog.Checkpoint.StateFile;
 import io.bullpen.catalog.StoredFormat;
+import io.bullpen.dataflow.host.UploadQueue;
 import io.bullpen.environment.Scope;
 import io.bullpen.state.PageFile;
 import java.util.Comparator;
@@ -13,7 +14,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,19 +30,33 @@ final class PageUploader {
     /** A smaller blob counts as this large, so that small files are merged. */
     private static final long MIN_BLOB_WEIGHT_BYTES = 256 << 10;
 
+    /** A smaller file delays no commit. */
+    private static final int MIN_QUEUED_BYTES = 1 << 19;
+
     private final Scope scope;
+    private final UploadQueue queue;
     private final CheckpointWriter writer;
     private final int writersPerPartition;
 
     /** The files of the last manifest. */
     private Map<PageFile, StateFile> storedFiles = new LinkedHashMap<>();
 
-    /** {@code manifest} is null if there are no page files, {@code uploadedBytes} is the size of the new ones, and {@code changedBytes} the part that is not long-lived. */
-    record Upload(@Nullable StateFile manifest, long uploadedBytes, long changedBytes) {}
+    /** The live bytes of the files that the last checkpoint has added. */
+    private final Map<PageFile, Long> liveBytesOfNewFiles = new LinkedHashMap<>();
+
+    /**
+     * What one checkpoint has stored.
+     *
+     * @param manifest null if there are no page files
+     * @param uploadedBytes the size of the new files
+     * @param supersededBytes what the previous checkpoint uploaded, and this one no longer needs. A longer interval would have saved that.
+     */
+    record Upload(@Nullable StateFile manifest, long uploadedBytes, long supersededBytes) {}
 
     /** {@code writersPerPartition} bounds the tasks that write to the partition of this task's page files. */
-    PageUploader(Scope scope, CheckpointWriter writer, int writersPerPartition) {
+    PageUploader(Scope scope, UploadQueue queue, CheckpointWriter writer, int writersPerPartition) {
         this.scope = scope;
+        this.queue = queue;
         this.writer = writer;
         this.writersPerPartition = writersPerPartition;
     }
@@ -54,29 +69,41 @@ final class PageUploader {
     /** Writes those of {@code files} that are frozen, and then a manifest of all. Their names extend that of {@code target}. */
     CompletableFuture<Upload> uploadFiles(CheckpointWriter.Target target, List<PageFile> files) {
         List<PageFile> frozen = files.stream().filter(PageFile::isFrozen).toList();
-        return Pipeline.mapAll(
-                        scope,
-                        frozen,
-                        writer.countConcurrentWrites(),
-                        file -> writer.writeFile(target.withSuffix("pages" + file.getNumber()), file.takeBytes()))
+        return Pipeline.mapAll(scope, frozen, writer.countConcurrentWrites(), file -> writePageFile(target, file))
                 .thenComposeAsync(
                         written -> {
                             for (int index = 0; index < frozen.size(); index++) {
                                 storedFiles.put(frozen.get(index), written.get(index));
                             }
-                            long uploadedBytes = sumBytes(frozen.stream());
-                            long changedBytes = sumBytes(frozen.stream().filter(file -> !file.isLongLived()));
+                            long uploadedBytes = written.stream()
+                                    .mapToLong(StateFile::byteCount)
+                                    .sum();
+                            long supersededBytes = countSupersededBytes(files, frozen);
                             return writeManifest(target, files)
-                                    .thenApply(
-                                            manifest -> new Upload(manifest.orElse(null), uploadedBytes, changedBytes));
+                                    .thenApply(manifest ->
+                                            new Upload(manifest.orElse(null), uploadedBytes, supersededBytes));
                         },
                         scope);
     }
 
-    private long sumBytes(Stream<PageFile> files) {
-        return files.mapToLong(
-                        file -> Objects.requireNonNull(storedFiles.get(file)).byteCount())
+    /** A blob store takes no results, and needs many requests in flight. */
+    private CompletableFuture<StateFile> writePageFile(CheckpointWriter.Target target, PageFile file) {
+        Supplier<CompletableFuture<StateFile>> upload =
+                () -> writer.writeFile(target.withSuffix("pages" + file.getNumber()), file.takeBytes());
+        return writer.writesToLog() && file.getFrozenBytes() >= MIN_QUEUED_BYTES
+                ? queue.runInTurn(scope, upload)
+                : upload.get();
+    }
+
+    private long countSupersededBytes(List<PageFile> files, List<PageFile> newFiles) {
+        Map<PageFile, Long> liveBytes = new LinkedHashMap<>();
+        files.forEach(file -> liveBytes.put(file, file.takeLiveBytes()));
+        long supersededBytes = liveBytesOfNewFiles.entrySet().stream()
+                .mapToLong(entry -> entry.getValue() - liveBytes.getOrDefault(entry.getKey(), 0L))
                 .sum();
+        liveBytesOfNewFiles.clear();
+        newFiles.forEach(file -> liveBytesOfNewFiles.put(file, liveBytes.getOrDefault(file, 0L)));
+        return supersededBytes;
     }
 
     private CompletableFuture<Optional<StateFile>> writeManifest(CheckpointWriter.Target target, List<PageFile> files) {

@@ -8,7 +8,6 @@ import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.BlobStore;
-import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.WorkQueue;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.statistics.SampleReport;
@@ -27,7 +26,7 @@ public interface TaskHost {
     BlobStore getBlobStore();
 
     /** Returns the thread that compresses the checkpoint files of {@code shard} for the log. */
-    Scheduler getUploadThread(int shard);
+    UploadQueue getUploadQueue(int shard);
 
     /** Returns the threads on which reads and writes of pages may block. */
     Executor getTransferExecutor();

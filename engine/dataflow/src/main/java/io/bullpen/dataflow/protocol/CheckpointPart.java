@@ -8,22 +8,22 @@ import java.util.stream.Stream;
 /**
  * Reports that the state of consecutive shards at the open checkpoint is durable.
  *
- * @param changedBytes the state files and changed records that they wrote, which a longer interval would write less often
- * @param appendedBytes the size of the other new page files
+ * @param uploadedBytes the size of the files that they wrote for it
+ * @param supersededBytes the part of their previous upload that it no longer needs
  */
 public record CheckpointPart(
         List<SourcePoint> replayPoints,
         List<List<Checkpoint.StateFile>> taskStates,
         List<Checkpoint.IndexFile> indexFiles,
-        long changedBytes,
-        long appendedBytes)
+        long uploadedBytes,
+        long supersededBytes)
         implements ShardMessage {
-    /** The state file of one shard, and the sizes of its new files. */
-    public record TaskFiles(Checkpoint.StateFile file, long changedBytes, long appendedBytes) {}
+    /** The state file of one shard, and its part of the two sizes. */
+    public record TaskFiles(Checkpoint.StateFile file, long uploadedBytes, long supersededBytes) {}
 
     public static CheckpointPart ofShard(List<SourcePoint> replayPoints, TaskFiles task) {
         return new CheckpointPart(
-                replayPoints, List.of(List.of(task.file())), List.of(), task.changedBytes(), task.appendedBytes());
+                replayPoints, List.of(List.of(task.file())), List.of(), task.uploadedBytes(), task.supersededBytes());
     }
 
     /** Adds the part of the shards that follow these. */
@@ -33,14 +33,14 @@ public record CheckpointPart(
                 concatenateLists(replayPoints, next.replayPoints),
                 concatenateLists(taskStates, next.taskStates),
                 concatenateLists(indexFiles, next.indexFiles),
-                changedBytes + next.changedBytes,
-                appendedBytes + next.appendedBytes);
+                uploadedBytes + next.uploadedBytes,
+                supersededBytes + next.supersededBytes);
     }
 
     /** Replaces {@code taskStates} by {@code file}, which lists them . */
     public CheckpointPart withIndexFile(Checkpoint.StateFile file) {
         var indexFile = new Checkpoint.IndexFile(taskStates.size(), file);
-        return new CheckpointPart(replayPoints, List.of(), List.of(indexFile), changedBytes, appendedBytes);
+        return new CheckpointPart(replayPoints, List.of(), List.of(indexFile), uploadedBytes, supersededBytes);
     }
 
     private static <T> List<T> concatenateLists(List<T> first, List<T> second) {

@@ -12,13 +12,31 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CheckpointTimerTest {
     private static final int INTERVAL_MILLIS = 10_000;
 
+    @ParameterizedTest
+    @CsvSource({
+        "1000, 20000000, 10000",
+        "2000000, 100000000, 12500",
+        "8000000, 100000000, 3125",
+        "1000, 900000000, 30000"
+    })
+    void affordsMoreBytesWithMoreEvents(long eventsPerSecond, long supersededBytes, long expectedMillis) {
+        Simulator simulator = new Simulator(1);
+        CheckpointTimer timer = new CheckpointTimer(new SimulatedProcess(simulator).createThread(), Position.atTime(0));
+        timer.completeCheckpoint(0, 123);
+        simulator.runFor(5000);
+        timer.openCheckpoint(Position.atTime(1));
+        timer.completeCheckpoint(supersededBytes, 123 + 5 * eventsPerSecond);
+
+        assertThat(timer.getAffordableIntervalMillis()).isEqualTo(expectedMillis);
+    }
+
     /** {@code speed} is the event time per unit of wall-clock time. */
     @ParameterizedTest
-    @CsvSource({"1, 0, 10000", "2, 0, 10000", "5, 0, 4000", "1000, 0, 2000", "1000, 28000000, 7000"})
+    @CsvSource({"1, 0, 10000", "2, 0, 10000", "5, 0, 4000", "1000, 0, 2000", "1000, 14000000, 7000"})
     void shortensTheIntervalDuringACatchUpAsFarAsThatIsCheap(int speed, long lastBytes, long expectedMillis) {
         Simulator simulator = new Simulator(1);
         CheckpointTimer timer = new CheckpointTimer(new SimulatedProcess(simulator).createThread(), Position.atTime(0));
-        timer.completeCheckpoint(lastBytes);
+        timer.completeCheckpoint(lastBytes, 0);
 
         while (!timer.isDue(
                 Position.atTime(TimeUnit.MILLISECONDS.toNanos(speed * simulator.getElapsedMillis())),

@@ -6,6 +6,7 @@ import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Checkpoint.StateFile;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.host.UploadQueue;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.simulation.SimulatedBlobStore;
@@ -39,6 +40,8 @@ class PageUploaderTest {
     /** The bytes that cannot be deleted after the last checkpoint. */
     private long retainedBytes;
 
+    private long supersededBytes;
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void uploadsEachPageOfASlidingLogOnce(boolean usesBlobs) {
@@ -46,6 +49,7 @@ class PageUploaderTest {
 
         assertThat(uploadedBytes).containsOnly((long) APPENDED_BYTES);
         assertThat(retainedBytes).isEqualTo(10L * APPENDED_BYTES);
+        assertThat(supersededBytes).isZero();
     }
 
     /** Each file has one page that outlives the others. */
@@ -57,6 +61,7 @@ class PageUploaderTest {
             slideLog(shortLog, 1);
         });
 
+        assertThat(supersededBytes).isEqualTo(APPENDED_BYTES);
         long liveBytes = longLog.getLiveBytes() + shortLog.getLiveBytes();
         assertThat(retainedBytes).isLessThan(2 * liveBytes + (8 << 20) + 2L * APPENDED_BYTES);
         assertThat(uploadedBytes.stream().mapToLong(Long::longValue).sum())
@@ -82,7 +87,7 @@ class PageUploaderTest {
         var storage = new CheckpointStorage(
                 client, Namespace.DEFAULT, usesBlobs ? new SimulatedBlobStore(simulator).connect(process) : null);
         var writer = new CheckpointWriter(storage, scope, simulator.awaitResult(client.openWriter("test")), 32 << 20);
-        PageUploader uploader = new PageUploader(scope, writer, 1);
+        PageUploader uploader = new PageUploader(scope, new UploadQueue(scope), writer, 1);
         List<StateFile> allFiles = new ArrayList<>();
         for (int number = 0; number < CHECKPOINT_COUNT; number++) {
             change.run();
@@ -91,6 +96,7 @@ class PageUploaderTest {
             PageUploader.Upload upload = simulator.awaitResult(uploader.uploadFiles(
                     new CheckpointWriter.Target(OWNER_ID, 0, "file" + number), freezer.listFiles()));
             uploadedBytes.add(upload.uploadedBytes());
+            supersededBytes = upload.supersededBytes();
 
             List<StateFile> referenced = listPageFiles(storage, scope, upload.manifest());
             referenced.stream().filter(file -> !allFiles.contains(file)).forEach(allFiles::add);

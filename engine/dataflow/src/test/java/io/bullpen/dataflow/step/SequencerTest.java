@@ -187,7 +187,7 @@ class SequencerTest {
     @Test
     void lengthensTheDefaultIntervalAfterALargeCheckpoint() {
         startSequencer();
-        checkpoints.completeCheckpoint(/* bytesPerTask= */ 80_000_000);
+        checkpoints.completeCheckpoint(/* supersededBytes= */ 40_000_000, /* eventCount= */ 0);
         reportLimit(10);
         reportLimit(10);
 
@@ -204,9 +204,9 @@ class SequencerTest {
             reportLimit(limit);
             simulator.runFor(10_000);
         }
-        checkpoints.completeCheckpoint(0);
+        checkpoints.completeCheckpoint(0, 0);
         simulator.runFor(10_000);
-        checkpoints.completeCheckpoint(0);
+        checkpoints.completeCheckpoint(0, 0);
         reportLimit(20);
         simulator.runFor(10_000);
 

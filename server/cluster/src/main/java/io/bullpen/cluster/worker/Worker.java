@@ -14,6 +14,7 @@ import io.bullpen.cluster.protocol.WorkerActivity;
 import io.bullpen.cluster.source.FallbackLeadSearch;
 import io.bullpen.dataflow.host.PlanCache;
 import io.bullpen.dataflow.host.TaskHost;
+import io.bullpen.dataflow.host.UploadQueue;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
@@ -445,7 +446,7 @@ public final class Worker implements AutoCloseable {
         /** A disk or a broker needs several reads in flight, during which these threads use no core. */
         private static final int TRANSFER_THREADS_PER_THREAD = 2;
 
-        private final List<Scheduler> uploadThreads;
+        private final List<UploadQueue> uploadQueues;
         private final TaskSettings settings;
         private final PlanCache planCache = new PlanCache(catalogLog::getCatalog);
 
@@ -463,8 +464,8 @@ public final class Worker implements AutoCloseable {
                     .get(Math.floorMod(transferCount.getAndIncrement(), transferThreads.size()))
                     .execute(transfer);
             disk = new DiskAccount(settings.spillDirectory(), identity.threadCount(), transferExecutor);
-            uploadThreads = IntStream.range(0, Math.ceilDiv(identity.threadCount(), THREADS_PER_UPLOAD_THREAD))
-                    .mapToObj(index -> threadFactory.apply("upload-" + index))
+            uploadQueues = IntStream.range(0, Math.ceilDiv(identity.threadCount(), THREADS_PER_UPLOAD_THREAD))
+                    .mapToObj(index -> new UploadQueue(threadFactory.apply("upload-" + index)))
                     .toList();
         }
 
@@ -494,8 +495,8 @@ public final class Worker implements AutoCloseable {
         }
 
         @Override
-        public Scheduler getUploadThread(int shard) {
-            return uploadThreads.get(shard % uploadThreads.size());
+        public UploadQueue getUploadQueue(int shard) {
+            return uploadQueues.get(shard % uploadQueues.size());
         }
 
         @Override

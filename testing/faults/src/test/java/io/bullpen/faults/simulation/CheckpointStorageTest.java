@@ -7,6 +7,7 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.faults.promise.CheckpointStorageFixture;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,11 +36,12 @@ class CheckpointStorageTest extends CheckpointStorageFixture implements ClusterI
         cluster.getProcess("spare").delayRequests("bullpen.state", OUTAGE_MILLIS);
         runFeed(OUTAGE_MILLIS - 1000);
         int standbyNumber = getGeneration().number() + 1;
-        int pinnedFileCount = countFiles();
+        List<String> pinnedFiles = listStateFiles();
+        assertThat(pinnedFiles).hasSizeGreaterThan(2);
 
         runFeed(100_000);
         assertThat(getGeneration().standbys()).extracting(Generation::number).containsExactly(standbyNumber);
-        assertThat(countFiles()).isLessThan(pinnedFileCount);
+        assertThat(listStateFiles()).doesNotContainAnyElementsOf(pinnedFiles);
         cluster.getProcess("worker").kill();
         runFeed(3000);
         assertThat(getGeneration().number()).isEqualTo(standbyNumber);
@@ -123,6 +125,14 @@ class CheckpointStorageTest extends CheckpointStorageFixture implements ClusterI
 
         assertThat(getState("totals")).isEqualTo("failed");
         assertThat(explainState("totals")).contains(Collections.min(keys), expectedText);
+    }
+
+    /** Omits page files, because later checkpoints share them. */
+    private List<String> listStateFiles() {
+        List<String> names = new ArrayList<>(blobs.getBlobs().keySet());
+        names.addAll(readRecords(CHECKPOINT_TOPIC, record -> record.getKey().decodeUtf8()));
+        names.removeIf(name -> name.contains(".pages"));
+        return names;
     }
 
     private int countFiles() {
