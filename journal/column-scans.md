@@ -29,6 +29,7 @@ for a doubling number of calls. Records with arrays are never scanned.
 Protobuf's decimals are text and its times are nested messages, and neither has a kernel. In the worker, Avro fell from 80 to 55 ns per event.
 
 I had counted 22 ns for Avro. A varint still takes about 45 instructions, of which a third compact its bits. `Long.compress` would do that in one, but is slow on ARM and on Zen 2.
+One loop for the three passes of the string cache took 47 ns with a branch for a miss, as before, and 52 without one.
 
 ## Columns that no query reads
 
@@ -44,6 +45,16 @@ The profile showed two other causes, neither of which was about unread columns:
   A row now counts by its columns and by a bound on its strings.
 - **Doubles with 17 digits** were copied to a `char[]` and parsed again by a library. `DecimalDoubles` rounds the parsed digits with one multiplication, and leaves one value in 500 to the library.
 
+One million records of 100 columns, with all processes on three cores of a shared VM, one run each. These are µs of the worker's CPU time per record, which include compilation and the creation of each query.
+
+| query, in this order | eecf6710 | 6a77fe30 |
+| --- | --- | --- |
+| three columns, in a cold worker | 20.2 | 19.0 |
+| all columns | 16.8 | 15.0 |
+| three columns again | 12.9 | 7.7 |
+
+The changes were not timed apart. Of the later two runs' samples, decoding is 28%, the JIT compiler 25%, and fetching and decompressing 20%.
+
 ## Idle streams
 
 Fifty idle streams used 1.3 to 1.5 cores of their worker. I had suspected polling, but three quarters of the samples were the warm-up, which ran each of the 50 plans for its full 3 million rows, one after another.
@@ -51,3 +62,5 @@ A plan's time now falls with the square of its share of the warmed queries.
 
 The rest was 100 readers that each fetched 20 times a second. A fetch now waits for an eighth of the time since the last record, up to 500 ms, and returns at once when one arrives. A reader with several brokers
 waits for all of them, so each gets at most half of that: the first record after 4 s of silence may be 250 ms late.
+
+With both changes the worker used 0.21 cores, and the broker 0.17 instead of 0.43, in one run each.

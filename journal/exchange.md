@@ -93,6 +93,12 @@ eight workers:
 
 That was 20.5 bytes, before the two later changes, against about 29 for the packed words with strings that were sent once.
 
+With all changes, 64 shards on eight workers send these bytes per event of mix 42864, in the first second of `bench-graph`. Checkpoints and the transport's headers are not counted.
+
+| rows, in four routings | results to their writers | results to Kafka | total | 2c594c4d, end to end |
+| --- | --- | --- | --- | --- |
+| 77 | 29, or 73 without compression | 35 | **141** | 290 |
+
 The sender finds a frame's distinct strings in an array by code that is never cleared, because its numbers grow from frame to frame. A small hash table would stay in the cache, but must branch on
 collisions, or else repeat a string depending on its code. The receiver decodes consecutive frames into one block, a column at a time, and looks up their strings in groups of 128.
 

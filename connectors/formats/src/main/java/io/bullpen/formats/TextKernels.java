@@ -8,6 +8,7 @@ import java.util.Arrays;
 
 /** The {@link Kernel}s of JSON. Its numbers and strings are assumed to be followed by a constant, which has to match. */
 public final class TextKernels {
+    private static final int MAX_CONSTANT_BYTES = 2 * Long.BYTES;
     private static final int MINUTE_END = "\"yyyy-MM-ddTHH:mm".length();
     private static final int FRACTION_START = "\"yyyy-MM-ddTHH:mm:ss.".length();
     private static final int NANOSECOND_DIGITS = 9;
@@ -20,7 +21,16 @@ public final class TextKernels {
 
     /** Returns a step that skips {@code constant}, and fails the records that have other bytes. It also suits binary formats. */
     public static RecordScan.Step createConstantStep(byte[] constant) {
-        byte[] padded = Arrays.copyOf(constant, constant.length + 2 * Long.BYTES);
+        if (constant.length > MAX_CONSTANT_BYTES) {
+            int middle = Math.ceilDiv(constant.length, 2 * MAX_CONSTANT_BYTES) * MAX_CONSTANT_BYTES;
+            RecordScan.Step start = createConstantStep(Arrays.copyOf(constant, middle));
+            RecordScan.Step rest = createConstantStep(Arrays.copyOfRange(constant, middle, constant.length));
+            return scan -> {
+                start.scanFields(scan);
+                rest.scanFields(scan);
+            };
+        }
+        byte[] padded = Arrays.copyOf(constant, MAX_CONSTANT_BYTES);
         RecordScan.FieldParser parser = (source, index, end, _) -> {
             int next = InvalidRecordException.checkLength(index, end, constant.length);
             if (!Arrays.equals(source, index, next, constant, 0, constant.length)) {
@@ -58,25 +68,20 @@ public final class TextKernels {
     private static int skipConstants(RecordScan scan, int first, byte[] constant, int length) {
         byte[] source = scan.source;
         int[] positions = scan.positions;
-        int lastOffset = (length - 1) & -(2 * Long.BYTES);
-        int lastPosition = scan.lastPosition - lastOffset;
-        long firstWord = ByteReader.getLong(constant, lastOffset);
-        long secondWord = ByteReader.getLong(constant, lastOffset + Long.BYTES);
-        long firstMask = createMask(length - lastOffset);
-        long secondMask = createMask(length - lastOffset - Long.BYTES);
+        long firstWord = ByteReader.getLong(constant, 0);
+        long secondWord = ByteReader.getLong(constant, Long.BYTES);
+        long firstMask = createMask(length);
+        long secondMask = createMask(length - Long.BYTES);
         for (int record = first, count = scan.count; record < count; record++) {
             int position = positions[record];
             if (position < 0) {
                 continue;
             }
-            if (position > lastPosition) {
+            if (position > scan.lastPosition) {
                 return record;
             }
-            long difference = ((ByteReader.getLong(source, position + lastOffset) ^ firstWord) & firstMask)
-                    | ((ByteReader.getLong(source, position + lastOffset + Long.BYTES) ^ secondWord) & secondMask);
-            for (int offset = 0; offset < lastOffset; offset += Long.BYTES) {
-                difference |= ByteReader.getLong(source, position + offset) ^ ByteReader.getLong(constant, offset);
-            }
+            long difference = ((ByteReader.getLong(source, position) ^ firstWord) & firstMask)
+                    | ((ByteReader.getLong(source, position + Long.BYTES) ^ secondWord) & secondMask);
             positions[record] = difference == 0 ? position + length : RecordScan.FAILED;
         }
         return scan.count;
