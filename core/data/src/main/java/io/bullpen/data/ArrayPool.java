@@ -27,6 +27,7 @@ public final class ArrayPool {
             Stream.<Deque<byte[]>>generate(ArrayDeque::new).limit(Integer.SIZE).toList();
 
     private long freeBytes;
+    private long spareBytes;
 
     /** Beyond {@code maxFreeBytes}, the pool discards arrays of the length that takes the most memory. */
     public ArrayPool(long maxFreeBytes) {
@@ -58,6 +59,12 @@ public final class ArrayPool {
         }
     }
 
+    /** Lets the pool keep {@code byteCount} until the next call, if that exceeds its own limit. */
+    public synchronized void setSpareBytes(long byteCount) {
+        spareBytes = byteCount;
+        discardExcessArrays();
+    }
+
     private boolean isPooledLength(int length) {
         return length >= MIN_ARRAY_BYTES && length <= Math.min(maxFreeBytes, 1 << 30);
     }
@@ -71,7 +78,11 @@ public final class ArrayPool {
     private synchronized void addArray(byte[] array) {
         freeArrays.get(Integer.numberOfTrailingZeros(array.length)).addLast(array);
         freeBytes += array.length;
-        while (freeBytes > maxFreeBytes) {
+        discardExcessArrays();
+    }
+
+    private void discardExcessArrays() {
+        while (freeBytes > Math.max(maxFreeBytes, spareBytes)) {
             freeBytes -= Collections.max(freeArrays, Comparator.comparingLong(ArrayPool::countBytes))
                     .removeFirst()
                     .length;

@@ -2,6 +2,7 @@ package io.bullpen.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ArrayPoolTest {
@@ -32,5 +33,18 @@ class ArrayPoolTest {
 
     private byte[] acquireArray(int capacity) {
         return new ByteWriter(pool).reserve(capacity);
+    }
+
+    @Test
+    void keepsMoreArraysOnlyWhileMemoryIsSpare() {
+        List<byte[]> arrays = List.of(new byte[8192], new byte[8192], new byte[8192]);
+        pool.setSpareBytes(30_000);
+        arrays.forEach(pool::releaseArray);
+        assertThat(pool.resizeArray(new byte[0], 0, 8192)).isSameAs(arrays.get(2));
+
+        pool.setSpareBytes(0);
+
+        assertThat(pool.resizeArray(new byte[0], 0, 8192)).isSameAs(arrays.get(1));
+        assertThat(pool.resizeArray(new byte[0], 0, 8192)).isNotSameAs(arrays.getFirst());
     }
 }

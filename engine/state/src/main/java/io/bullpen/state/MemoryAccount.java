@@ -13,6 +13,9 @@ public final class MemoryAccount {
     /** The free arrays for results may take this fraction of the limit, in addition to it. */
     private static final int POOL_DIVISOR = 8;
 
+    /** Or they take this fraction of what is not reserved, because a large commit frees all of its arrays at once. */
+    private static final int SPARE_POOL_DIVISOR = 3;
+
     private final ArrayPool arrayPool;
     private final PageCache pageCache;
     private final long pageShareBytes;
@@ -60,6 +63,11 @@ public final class MemoryAccount {
     public void reconcileWithHeap(long freeHeapBytes) {
         long unusedBytes = limitBytes - publishedTotalBytes.get();
         withheldBytes = Math.clamp(unusedBytes - freeHeapBytes, 0, limitBytes);
+        resizePool();
+    }
+
+    private void resizePool() {
+        arrayPool.setSpareBytes((limitBytes - withheldBytes - publishedTotalBytes.get()) / SPARE_POOL_DIVISOR);
     }
 
     /** Sets the size of the {@link HeapReserve}, which each new reservation refills. */
@@ -145,6 +153,7 @@ public final class MemoryAccount {
             if (!closed && Math.abs(reservedBytes - publishedBytes) > threadShareBytes / PUBLICATION_DIVISOR) {
                 publishedTotalBytes.addAndGet(reservedBytes - publishedBytes);
                 publishedBytes = reservedBytes;
+                resizePool();
             }
         }
 
