@@ -1,5 +1,6 @@
 package io.bullpen.sql;
 
+import java.math.BigDecimal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +32,15 @@ class ValueTextTest {
         SqlType type = SqlType.ofTimestamp(6);
         assertThat(ValueText.formatValue(ValueText.parseValue(text, type), type))
                 .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.00", "-0.05", "12.3400", "-7", "0.999999999999999999", "-99999999999999999.9", "0.0000000000000000001", "1234567890123456789.0"})
+    void appendsDecimalsAsTheyAreWritten(String text) {
+        BigDecimal value = new BigDecimal(text);
+        StringBuilder line = new StringBuilder("x");
+        ValueText.appendValue(line, value, SqlType.ofDecimal(38, value.scale()));
+        assertThat(line).hasToString("x" + text);
     }
 
     @ParameterizedTest

@@ -20,10 +20,10 @@ public final class ResourceEstimator {
     /** State that no time bounds is counted after this long. */
     static final long HORIZON_NANOS = TimeUnit.HOURS.toNanos(1);
 
-    private static final long TRUSTED_SPAN_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final int MAX_ROWS_PER_NEW_KEY = 10;
+    /** A pair that is tested, and one that the join skips because an inequality excludes its block of rows. */
+ private static final double TESTED_PAIR_NANOS = 2;
 
-    private static final double PAIR_NANOS = 2;
+ private static final double SKIPPED_PAIR_NANOS = 0.2;
 
     /** Adding and removing one value of an aggregate such as a median. */
     private static final double VALUE_NANOS = 150;
@@ -89,7 +89,7 @@ public final class ResourceEstimator {
 
     private double estimateAddedNanos(PhysicalNode node) {
         return switch (node.operator()) {
-            case PhysicalOperator.Join join -> rows.countPairs(node, join) * PAIR_NANOS;
+            case PhysicalOperator.Join join -> rows.countPairs(node, join) * (isUpper ? TESTED_PAIR_NANOS : SKIPPED_PAIR_NANOS);
             case PhysicalOperator.Over over ->
                 rows.getInput(node).rowsPerEvent()
                         * VALUE_NANOS
@@ -111,7 +111,7 @@ public final class ResourceEstimator {
             case PhysicalOperator.WholeKey keyed -> {
                 RowEstimate.Groups groups = rows.getOutput(node).groups();
                 double rowsPerKey = keyed instanceof TopRows top ? top.limit() : 1;
-                yield countKeys(rows.getInput(node), keyed.keys(), groups == null ? HORIZON_NANOS : groups.spanNanos())
+                yield rows.countGroups(rows.getInput(node), keyed.keys(), groups == null ? HORIZON_NANOS : groups.spanNanos())
                         * (KEY_BYTES
                                 + rowsPerKey
                                         * PARTIAL_BYTES
@@ -125,7 +125,7 @@ public final class ResourceEstimator {
         long longestNanos = over.getLongestFrameNanos();
         long keySpanNanos =
                 Math.min(over.keyTimeoutNanos(), longestNanos == Long.MAX_VALUE ? HORIZON_NANOS : longestNanos);
-        double keyCount = countKeys(input, over.keys(), keySpanNanos);
+        double keyCount = rows.countGroups(input, over.keys(), keySpanNanos);
         double byteCount = keyCount * (KEY_BYTES + PARTIAL_BYTES * over.calls().size());
         for (PhysicalOperator.StartedCall started : over.calls()) {
             Frame frame = started.call().frame();
@@ -154,7 +154,7 @@ public final class ResourceEstimator {
         JoinRange range = join.range();
         long rightNanos = range.asOf() ? range.getDelayNanos() : range.getRetentionNanos();
         long leftNanos = range.getDelayNanos();
-        return countKeys(inputs.getLast(), join.listInputKeys(1), Math.min(range.getRetentionNanos(), HORIZON_NANOS))
+        return rows.countGroups(inputs.getLast(), join.listInputKeys(1), Math.min(range.getRetentionNanos(), HORIZON_NANOS))
                         * KEY_BYTES
                 + countRows(inputs.getFirst(), leftNanos)
                         * FIELD_BYTES
@@ -162,13 +162,6 @@ public final class ResourceEstimator {
                 + countRows(inputs.getLast(), rightNanos)
                         * FIELD_BYTES
                         * join.inputColumns().getLast().size();
-    }
-
-    /** A long tail of rare keys may end anywhere beyond the sample, so the lower bound extrapolates only keys that are nearly all new. */
-    private double countKeys(RowEstimate input, List<Expression> keys, long spanNanos) {
-        double keyCount = rows.countGroups(input, keys, spanNanos);
-        double earlyCount = rows.countGroups(input, keys, Math.min(spanNanos, TRUSTED_SPAN_NANOS));
-        return isUpper || keyCount > countRows(input, spanNanos) / MAX_ROWS_PER_NEW_KEY ? keyCount : earlyCount;
     }
 
     private double countRows(RowEstimate estimate, long spanNanos) {

@@ -1,5 +1,6 @@
 package io.bullpen.planner.cost;
 
+import java.util.function.DoubleUnaryOperator;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
@@ -38,7 +39,12 @@ public final class RowEstimator {
     /** A join without a bound is priced as it is after a minute. */
     private static final double MAX_JOIN_SPAN_NANOS = 60e9;
 
-    /** Stands for no rows, and keeps ratios defined. */
+    /** A lower bound extrapolates distinct keys beyond this multiple of the sample only if they stay nearly all new. */
+ private static final int TRUSTED_SAMPLE_MULTIPLE = 10;
+
+ private static final int MAX_ROWS_PER_NEW_KEY = 10;
+
+ /** Stands for no rows, and keeps ratios defined. */
     private static final double MIN_SELECTIVITY = 1e-18;
 
     /** The multiple of a task's fair share above which frequent keys are assumed to be split. */
@@ -115,8 +121,12 @@ public final class RowEstimator {
         KeyDistribution distribution = describeKeys(rows.sample(), keys);
         double sourceShare =
                 rows.groups() == null ? rows.rowsPerEvent() : rows.sample().getSourceShare();
-        return (rows.atReaders() ? distribution.readerKeyCount() : distribution.keyCount())
-                .applyAsDouble(sourceShare * countEvents(spanNanos));
+        DoubleUnaryOperator counter = rows.atReaders() ? distribution.readerKeyCount() : distribution.keyCount();
+ double rowCount = sourceShare * countEvents(spanNanos);
+ double keyCount = counter.applyAsDouble(rowCount);
+ // A long tail of rare keys may end anywhere beyond the sample.
+ return bound == null || bound.upper() || keyCount > rowCount / MAX_ROWS_PER_NEW_KEY
+    ? keyCount : counter.applyAsDouble(Math.min(rowCount, (double) TRUSTED_SAMPLE_MULTIPLE * statistics.sampledRowCount()));
     }
 
     double countEvents(long spanNanos) {

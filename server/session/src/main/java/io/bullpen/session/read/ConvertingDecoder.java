@@ -1,5 +1,6 @@
 package io.bullpen.session.read;
 
+import io.bullpen.data.RecordValues;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -41,11 +42,13 @@ final class ConvertingDecoder {
     }
 
     /** Stores the values in {@code row} of {@code targets}. */
-    void decodeInto(ByteSlice value, Vector[] targets, int row) {
-        List<@Nullable Object> values = decodeRow(value);
-        for (int index = 0; index < targets.length; index++) {
-            targets[index].ensureCapacity(row + 1);
-            targets[index].setObject(row, values.get(index));
+    void decodeInto(RecordValues values, Vector[] targets, int firstRow) {
+        for (int index = 0; index < values.getCount(); index++) {
+            List<@Nullable Object> row = decodeRow(new ByteSlice(values.getArray(), values.getOffset(index), values.getLength(index)));
+            for (int column = 0; column < targets.length; column++) {
+                targets[column].ensureCapacity(firstRow + index + 1);
+                targets[column].setObject(firstRow + index, row.get(column));
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.session.read;
 
+import io.bullpen.data.RecordValues;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
@@ -36,7 +37,7 @@ final class ResultDecoder {
         for (Vector vector : vectors) {
             vector.reset(1);
         }
-        decodeInto(value, vectors, 0);
+        checkProblem(decoder.decodeRow(value.array(), value.offset(), value.length(), vectors, 0));
         List<@Nullable Object> row = new ArrayList<>();
         for (Vector vector : vectors) {
             row.add(vector.getObject(0));
@@ -44,9 +45,15 @@ final class ResultDecoder {
         return row;
     }
 
-    /** Stores the values in {@code row} of {@code targets}. */
-    void decodeInto(ByteSlice value, Vector[] targets, int row) {
-        String problem = decoder.decodeRow(value.array(), value.offset(), value.length(), targets, row);
+    /** Stores {@code values} in the rows of {@code targets} from {@code firstRow} on. */
+    void decodeInto(RecordValues values, Vector[] targets, int firstRow) {
+        decoder.decodeRows(values, targets, firstRow);
+        for (int index = 0; index < values.getCount(); index++) {
+            checkProblem(decoder.getProblem(index));
+        }
+    }
+
+    private static void checkProblem(@Nullable String problem) {
         if (problem != null) {
             throw new QueryException(
                     SqlState.DATA_CORRUPTED,

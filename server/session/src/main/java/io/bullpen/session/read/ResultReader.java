@@ -1,5 +1,7 @@
 package io.bullpen.session.read;
 
+import io.bullpen.data.ByteWriter;
+import io.bullpen.data.RecordValues;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Column;
@@ -34,10 +36,16 @@ public final class ResultReader implements AutoCloseable {
     /** The end of the last chunk of each partition. */
     private final long[] chunkEnds;
 
-    private int nextUncheckedId;
+    /** Holds copies of the values that are decoded together, which may come from several record batches. */
+ private final ByteWriter pendingBytes = new ByteWriter();
+
+ private final int[] pendingEnds = new int[RecordValues.CAPACITY + 1];
+ private final RecordValues values = new RecordValues();
+ private int pendingCount;
+ private int nextUncheckedId;
 
     private interface ValueDecoder {
-        void decodeInto(ByteSlice value, Vector[] targets, int row);
+        void decodeInto(RecordValues values, Vector[] targets, int firstRow);
     }
 
     /**
@@ -137,12 +145,16 @@ public final class ResultReader implements AutoCloseable {
         long inputBytes = 0;
         for (RecordCursor record = first; record != null; ) {
             ByteSlice value = Objects.requireNonNullElse(record.getValue(), ByteSlice.EMPTY);
-            decoder.decodeInto(value, vectors, offsets.size());
+            pendingBytes.writeBytes(value.array(), value.offset(), value.length());
+ pendingEnds[++pendingCount] = pendingBytes.getLength();
             offsets.add(record.getOffset());
             inputBytes += value.length();
             reader.skipToNextRecord();
             boolean isFull = offsets.size() == maxRowCount || inputBytes >= MAX_CHUNK_INPUT_BYTES;
             record = !isFull && reader.hasNextRecord(partition) ? reader.readRecord() : null;
+ if (record == null || pendingCount == RecordValues.CAPACITY) {
+   decodePending(vectors, offsets.size() - pendingCount);
+ }
         }
         for (Vector vector : vectors) {
             if (vector.getType().kind() == TypeKind.VARCHAR) {
@@ -151,6 +163,16 @@ public final class ResultReader implements AutoCloseable {
             }
         }
         return finishChunk(partition, offsets.toLongArray(), vectors);
+    }
+
+    private void decodePending(Vector[] targets, int firstRow) {
+        values.reset(pendingBytes.reserve(ByteWriter.COPY_PADDING_BYTES));
+        for (int index = 0; index < pendingCount; index++) {
+            values.addValue(pendingEnds[index], pendingEnds[index + 1] - pendingEnds[index]);
+        }
+        decoder.decodeInto(values, targets, firstRow);
+        pendingBytes.setLength(0);
+        pendingCount = 0;
     }
 
     private ResultChunk finishChunk(int partition, long[] offsets, Vector[] vectors) {

@@ -1,5 +1,6 @@
 package io.bullpen.session.rows;
 
+import io.bullpen.data.SqlType;
 import io.bullpen.data.Column;
 import io.bullpen.sql.CopyOptions;
 import io.bullpen.sql.ValueText;
@@ -72,21 +73,24 @@ public final class CopyFormat {
     /** Returns null if a field is NULL or has a special character. It avoids the printer and the copy of the format that the library creates for each line. */
     private @Nullable String tryFormatPlainRow(List<Column> columns, List<@Nullable Object> row) {
         StringBuilder line = new StringBuilder(16 * row.size());
+String quote = options.csv() ? String.valueOf(options.quote()) : "";
         for (int index = 0; index < row.size(); index++) {
             Object value = row.get(index);
-            String field = value == null
-                    ? null
-                    : ValueText.formatValue(value, columns.get(index).type());
-            if (field == null
-                    || !((hasPlainNumbers && (value instanceof Long || value instanceof BigDecimal))
-                            || isPlain(field))) {
+            if (value == null) {
                 return null;
             }
-            if (options.csv()) {
-                line.append(options.quote()).append(field).append(options.quote());
+            SqlType type = columns.get(index).type();
+            line.append(quote);
+            if (hasPlainNumbers && (value instanceof Long || value instanceof BigDecimal)) {
+                ValueText.appendValue(line, value, type);
             } else {
+                String field = ValueText.formatValue(value, type);
+                if (!isPlain(field)) {
+                    return null;
+                }
                 line.append(field);
             }
+            line.append(quote);
             line.append(index + 1 < row.size() ? options.delimiter() : '\n');
         }
         return line.toString();
