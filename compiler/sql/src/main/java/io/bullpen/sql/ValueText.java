@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts between boxed values and the text forms that PostgreSQL clients use. */
 public final class ValueText {
     private static final long NANOS_PER_SECOND = 1_000_000_000L;
-private static final int MAX_LONG_DIGITS = 18;
+    private static final int MAX_LONG_DIGITS = 18;
 
     /** Bounds the cost of parsing and rescaling a number such as {@code 1e999999999}. */
     private static final int MAX_NUMBER_DIGITS = 1_000;
@@ -60,10 +60,15 @@ private static final int MAX_LONG_DIGITS = 18;
     public static void appendValue(StringBuilder target, Object value, SqlType type) {
         if (value instanceof Long number && type.kind() != TypeKind.TIMESTAMP) {
             target.append(number.longValue());
-        } else if (value instanceof BigDecimal decimal && decimal.scale() > 0 && decimal.scale() <= MAX_LONG_DIGITS && decimal.precision() <= MAX_LONG_DIGITS) {
+        } else if (value instanceof BigDecimal decimal
+                && decimal.scale() > 0
+                && decimal.scale() <= MAX_LONG_DIGITS
+                && decimal.precision() <= MAX_LONG_DIGITS) {
             long unscaled = decimal.scaleByPowerOfTen(decimal.scale()).longValue();
             long unit = Math.powExact(10L, decimal.scale());
-            int pointIndex = target.append(unscaled < 0 ? "-" : "").append(Math.abs(unscaled) / unit).length();
+            int pointIndex = target.append(unscaled < 0 ? "-" : "")
+                    .append(Math.abs(unscaled) / unit)
+                    .length();
             // The added unit preserves the leading zeros of the fraction, and the point then replaces it.
             target.append(unit + Math.abs(unscaled) % unit).setCharAt(pointIndex, '.');
         } else {

@@ -1,11 +1,11 @@
 package io.bullpen.sql;
 
-import java.math.BigDecimal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlType;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -35,7 +35,17 @@ class ValueTextTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.00", "-0.05", "12.3400", "-7", "0.999999999999999999", "-99999999999999999.9", "0.0000000000000000001", "1234567890123456789.0"})
+    @ValueSource(
+            strings = {
+                "0.00",
+                "-0.05",
+                "12.3400",
+                "-7",
+                "0.999999999999999999",
+                "-99999999999999999.9",
+                "0.0000000000000000001",
+                "1234567890123456789.0"
+            })
     void appendsDecimalsAsTheyAreWritten(String text) {
         BigDecimal value = new BigDecimal(text);
         StringBuilder line = new StringBuilder("x");

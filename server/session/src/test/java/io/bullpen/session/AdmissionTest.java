@@ -48,7 +48,7 @@ class AdmissionTest extends SessionFixture {
 
     @Test
     void refusesAJoinWithTooManyPairsUnlessForced() throws InterruptedException {
-        String sql = SELF_JOIN.formatted("symbol");
+        String sql = SELF_JOIN.formatted("symbol").replace("'30' MINUTE", "'10' HOUR");
         logCalls.clear();
         assertThat(explainFigures(sql)).endsWith("which exceeds the 4 threads of the workers");
         assertFails("CREATE QUERY q AS " + sql, SqlState.CONFIGURATION_LIMIT_EXCEEDED, "WITH ('admission' = 'force')");
@@ -59,6 +59,13 @@ class AdmissionTest extends SessionFixture {
         execute("CREATE QUERY forced WITH ('admission' = 'force') AS " + sql);
         execute("CREATE OR REPLACE QUERY forced WITH ('max-output-rate' = '9') AS " + sql);
         assertThat(getQuery("forced").options()).doesNotContainKey("admission");
+    }
+
+    /** The join skips most of its 10 million pairs per second. */
+    @Test
+    void expectsLittleOfAJoinWithAnInequality() throws InterruptedException {
+        assertThat(explainFigures(SELF_JOIN.formatted("symbol").replace("'30' MINUTE", "'1' SECOND")))
+                .startsWith("Expected: 0.00");
     }
 
     @Test

@@ -11,7 +11,7 @@ import java.util.function.ToDoubleFunction;
  * What a query needs alone once its frames are full, at the sampled rate of its streams.
  *
  * @param low the figures if the conditions that the sample cannot decide pass no rows
- * @param high the figures if they pass all rows
+ * @param high the figures if they pass all rows, and the overhead of a worker is high
  * @param scanCores the part of the CPU time that decodes the streams
  */
 public record ResourceEstimate(double eventsPerSecond, Figures low, Figures high, double scanCores) {

@@ -2,7 +2,6 @@ package io.bullpen.planner.cost;
 
 import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateCall;
-import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.logical.JoinRange;
 import io.bullpen.plan.physical.PhysicalNode;
@@ -21,13 +20,17 @@ public final class ResourceEstimator {
     static final long HORIZON_NANOS = TimeUnit.HOURS.toNanos(1);
 
     /** A pair that is tested, and one that the join skips because an inequality excludes its block of rows. */
- private static final double TESTED_PAIR_NANOS = 2;
+    private static final double TESTED_PAIR_NANOS = 2;
 
- private static final double SKIPPED_PAIR_NANOS = 0.2;
+    private static final double SKIPPED_PAIR_NANOS = 0.2;
 
     /** Adding and removing one value of an aggregate such as a median. */
     private static final double VALUE_NANOS = 150;
 
+    /** The cost model prices operators on large batches. At a low rate, a worker also spends this multiple on steps, commits and checkpoints. */
+    private static final double MAX_OVERHEAD_FACTOR = 8;
+
+    private static final double ORDERED_VALUE_BYTES = 48;
     private static final double KEY_BYTES = 100;
     private static final double PARTIAL_BYTES = 16;
     private static final double FIELD_BYTES = 8;
@@ -74,7 +77,7 @@ public final class ResourceEstimator {
 
     private ResourceEstimate.Figures computeFigures() {
         return new ResourceEstimate.Figures(
-                sumCores(plan.nodes()),
+                sumCores(plan.nodes()) * (isUpper ? MAX_OVERHEAD_FACTOR : 1),
                 plan.nodes().stream().mapToDouble(this::estimateStateBytes).sum(),
                 rows.getOutput(plan.nodes().getLast()).rowsPerEvent() * eventsPerSecond);
     }
@@ -89,7 +92,8 @@ public final class ResourceEstimator {
 
     private double estimateAddedNanos(PhysicalNode node) {
         return switch (node.operator()) {
-            case PhysicalOperator.Join join -> rows.countPairs(node, join) * (isUpper ? TESTED_PAIR_NANOS : SKIPPED_PAIR_NANOS);
+            case PhysicalOperator.Join join ->
+                rows.countPairs(node, join) * (isUpper ? TESTED_PAIR_NANOS : SKIPPED_PAIR_NANOS);
             case PhysicalOperator.Over over ->
                 rows.getInput(node).rowsPerEvent()
                         * VALUE_NANOS
@@ -111,7 +115,8 @@ public final class ResourceEstimator {
             case PhysicalOperator.WholeKey keyed -> {
                 RowEstimate.Groups groups = rows.getOutput(node).groups();
                 double rowsPerKey = keyed instanceof TopRows top ? top.limit() : 1;
-                yield rows.countGroups(rows.getInput(node), keyed.keys(), groups == null ? HORIZON_NANOS : groups.spanNanos())
+                yield rows.countGroups(
+                                rows.getInput(node), keyed.keys(), groups == null ? HORIZON_NANOS : groups.spanNanos())
                         * (KEY_BYTES
                                 + rowsPerKey
                                         * PARTIAL_BYTES
@@ -137,7 +142,9 @@ public final class ResourceEstimator {
                     ? countRows(input, frame.preceding())
                     : Math.min(keyCount * (double) frame.preceding(), countRows(input, keySpanNanos));
             byteCount += rowCount
-                    * (FIELD_BYTES * call.listInputs().size() + (frame.unit() == Frame.Unit.RANGE ? FIELD_BYTES : 0));
+                    * (FIELD_BYTES * call.listInputs().size()
+                            + ORDERED_VALUE_BYTES * countValueCalls(List.of(call))
+                            + (frame.unit() == Frame.Unit.RANGE ? FIELD_BYTES : 0));
         }
         return byteCount;
     }
@@ -154,7 +161,10 @@ public final class ResourceEstimator {
         JoinRange range = join.range();
         long rightNanos = range.asOf() ? range.getDelayNanos() : range.getRetentionNanos();
         long leftNanos = range.getDelayNanos();
-        return rows.countGroups(inputs.getLast(), join.listInputKeys(1), Math.min(range.getRetentionNanos(), HORIZON_NANOS))
+        return rows.countGroups(
+                                inputs.getLast(),
+                                join.listInputKeys(1),
+                                Math.min(range.getRetentionNanos(), HORIZON_NANOS))
                         * KEY_BYTES
                 + countRows(inputs.getFirst(), leftNanos)
                         * FIELD_BYTES

@@ -1,6 +1,5 @@
 package io.bullpen.planner.cost;
 
-import java.util.function.DoubleUnaryOperator;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -40,11 +40,11 @@ public final class RowEstimator {
     private static final double MAX_JOIN_SPAN_NANOS = 60e9;
 
     /** A lower bound extrapolates distinct keys beyond this multiple of the sample only if they stay nearly all new. */
- private static final int TRUSTED_SAMPLE_MULTIPLE = 10;
+    private static final int TRUSTED_SAMPLE_MULTIPLE = 10;
 
- private static final int MAX_ROWS_PER_NEW_KEY = 10;
+    private static final int MAX_ROWS_PER_NEW_KEY = 10;
 
- /** Stands for no rows, and keeps ratios defined. */
+    /** Stands for no rows, and keeps ratios defined. */
     private static final double MIN_SELECTIVITY = 1e-18;
 
     /** The multiple of a task's fair share above which frequent keys are assumed to be split. */
@@ -122,11 +122,13 @@ public final class RowEstimator {
         double sourceShare =
                 rows.groups() == null ? rows.rowsPerEvent() : rows.sample().getSourceShare();
         DoubleUnaryOperator counter = rows.atReaders() ? distribution.readerKeyCount() : distribution.keyCount();
- double rowCount = sourceShare * countEvents(spanNanos);
- double keyCount = counter.applyAsDouble(rowCount);
- // A long tail of rare keys may end anywhere beyond the sample.
- return bound == null || bound.upper() || keyCount > rowCount / MAX_ROWS_PER_NEW_KEY
-    ? keyCount : counter.applyAsDouble(Math.min(rowCount, (double) TRUSTED_SAMPLE_MULTIPLE * statistics.sampledRowCount()));
+        double rowCount = sourceShare * countEvents(spanNanos);
+        double keyCount = counter.applyAsDouble(rowCount);
+        // A long tail of rare keys may end anywhere beyond the sample.
+        return bound == null || bound.upper() || keyCount > rowCount / MAX_ROWS_PER_NEW_KEY
+                ? keyCount
+                : counter.applyAsDouble(
+                        Math.min(rowCount, (double) TRUSTED_SAMPLE_MULTIPLE * statistics.sampledRowCount()));
     }
 
     double countEvents(long spanNanos) {
@@ -146,9 +148,10 @@ public final class RowEstimator {
         if (join.range().asOf() || !join.rangeCalls().isEmpty()) {
             return left.rowsPerEvent();
         }
-        long spanNanos = (long) Math.min(
-                (double) join.range().upperNanos() - (double) join.range().lowerNanos(),
-                (double) ResourceEstimator.HORIZON_NANOS);
+        JoinRange range = join.range();
+        long spanNanos = range.getRetentionNanos() == Long.MAX_VALUE
+                ? ResourceEstimator.HORIZON_NANOS
+                : range.upperNanos() - range.lowerNanos();
         if (right.groups() != null) {
             return left.rowsPerEvent()
                     * (1 + (double) spanNanos / (double) right.groups().periodNanos());
@@ -174,7 +177,10 @@ public final class RowEstimator {
             case PhysicalOperator.Join join
             when bound != null -> {
                 double leftRows = join.outer() ? listInputs(node).getFirst().rowsPerEvent() : 0;
-                double pairs = countPairs(node, join) * boundSelectivity(join.condition(), bound);
+                double pairs = countPairs(node, join)
+                        * (join.demands().isEmpty() || bound.upper()
+                                ? boundSelectivity(join.condition(), bound)
+                                : MIN_SELECTIVITY);
                 yield input.selectRows(Math.max(leftRows, pairs) / input.rowsPerEvent(), RowSample.NONE);
             }
             case PhysicalOperator.Filter filter -> applyFilter(filter, input);

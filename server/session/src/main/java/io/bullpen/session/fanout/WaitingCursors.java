@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** The cursors of a feed that have read all of its chunks, and the filters by which they are woken. Any thread may call it. */
 final class WaitingCursors {
     /** With more rows than this per filtered cursor, all of those are woken. */
- private static final int ROWS_PER_WAKE = 2;
+    private static final int ROWS_PER_WAKE = 2;
 
- private final Lock lock = new ReentrantLock();
+    private final Lock lock = new ReentrantLock();
     private final Condition demand = lock.newCondition();
 
     // Guarded by lock, as are the fields of the waiters.
@@ -209,10 +209,11 @@ final class WaitingCursors {
                 }
             }
             // Dispatching takes time per row on this one thread, whereas the cursors search in parallel.
- if (chunks.stream().mapToInt(chunk -> chunk.getRows().getRowCount()).sum() > ROWS_PER_WAKE * filteredWaiters.size()) {
-   filteredWaiters.forEach(waiter -> endWait(waiter, woken));
- }
- waitersByColumnAndTag.forEach((columnIndex, waitersByTag) -> {
+            if (chunks.stream().mapToInt(chunk -> chunk.getRows().getRowCount()).sum()
+                    > ROWS_PER_WAKE * filteredWaiters.size()) {
+                filteredWaiters.forEach(waiter -> endWait(waiter, woken));
+            }
+            waitersByColumnAndTag.forEach((columnIndex, waitersByTag) -> {
                 for (int index = 0; index < chunks.size() && waitingCount > 0; index++) {
                     dispatchChunk(chunks.get(index), columnIndex, waitersByTag, woken);
                 }

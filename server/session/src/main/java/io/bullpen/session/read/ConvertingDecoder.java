@@ -1,12 +1,12 @@
 package io.bullpen.session.read;
 
-import io.bullpen.data.RecordValues;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
+import io.bullpen.data.RecordValues;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
@@ -44,7 +44,8 @@ final class ConvertingDecoder {
     /** Stores the values in {@code row} of {@code targets}. */
     void decodeInto(RecordValues values, Vector[] targets, int firstRow) {
         for (int index = 0; index < values.getCount(); index++) {
-            List<@Nullable Object> row = decodeRow(new ByteSlice(values.getArray(), values.getOffset(index), values.getLength(index)));
+            List<@Nullable Object> row =
+                    decodeRow(new ByteSlice(values.getArray(), values.getOffset(index), values.getLength(index)));
             for (int column = 0; column < targets.length; column++) {
                 targets[column].ensureCapacity(firstRow + index + 1);
                 targets[column].setObject(firstRow + index, row.get(column));

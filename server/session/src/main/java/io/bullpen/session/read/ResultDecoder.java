@@ -1,9 +1,9 @@
 package io.bullpen.session.read;
 
-import io.bullpen.data.RecordValues;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
+import io.bullpen.data.RecordValues;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.Vector;
 import io.bullpen.formats.RowDecoder;

@@ -1,11 +1,11 @@
 package io.bullpen.session.read;
 
-import io.bullpen.data.ByteWriter;
-import io.bullpen.data.RecordValues;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
+import io.bullpen.data.RecordValues;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.environment.log.OffsetRange;
@@ -37,12 +37,12 @@ public final class ResultReader implements AutoCloseable {
     private final long[] chunkEnds;
 
     /** Holds copies of the values that are decoded together, which may come from several record batches. */
- private final ByteWriter pendingBytes = new ByteWriter();
+    private final ByteWriter pendingBytes = new ByteWriter();
 
- private final int[] pendingEnds = new int[RecordValues.CAPACITY + 1];
- private final RecordValues values = new RecordValues();
- private int pendingCount;
- private int nextUncheckedId;
+    private final int[] pendingEnds = new int[RecordValues.CAPACITY + 1];
+    private final RecordValues values = new RecordValues();
+    private int pendingCount;
+    private int nextUncheckedId;
 
     private interface ValueDecoder {
         void decodeInto(RecordValues values, Vector[] targets, int firstRow);
@@ -146,15 +146,15 @@ public final class ResultReader implements AutoCloseable {
         for (RecordCursor record = first; record != null; ) {
             ByteSlice value = Objects.requireNonNullElse(record.getValue(), ByteSlice.EMPTY);
             pendingBytes.writeBytes(value.array(), value.offset(), value.length());
- pendingEnds[++pendingCount] = pendingBytes.getLength();
+            pendingEnds[++pendingCount] = pendingBytes.getLength();
             offsets.add(record.getOffset());
             inputBytes += value.length();
             reader.skipToNextRecord();
             boolean isFull = offsets.size() == maxRowCount || inputBytes >= MAX_CHUNK_INPUT_BYTES;
             record = !isFull && reader.hasNextRecord(partition) ? reader.readRecord() : null;
- if (record == null || pendingCount == RecordValues.CAPACITY) {
-   decodePending(vectors, offsets.size() - pendingCount);
- }
+            if (record == null || pendingCount == RecordValues.CAPACITY) {
+                decodePending(vectors, offsets.size() - pendingCount);
+            }
         }
         for (Vector vector : vectors) {
             if (vector.getType().kind() == TypeKind.VARCHAR) {

@@ -57,7 +57,7 @@ public record StartSearch(ResultReader reader, Topic topic, StartTime start) {
         long low = topic.offsets().get(partition).start();
         for (long high = topic.offsets().get(partition).end(); high - low > MIN_DISTANCE; ) {
             long middle = low + (high - low) / 2;
-            seekRange(partition, new OffsetRange(middle, high));
+            seekRange(partition, new OffsetRange(middle, middle + MIN_DISTANCE / 2));
             ResultChunk chunk = readRows();
             if (chunk != null && isEarlier(chunk, 0)) {
                 low = chunk.getOffset(0);

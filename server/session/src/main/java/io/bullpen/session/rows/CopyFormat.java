@@ -1,7 +1,7 @@
 package io.bullpen.session.rows;
 
-import io.bullpen.data.SqlType;
 import io.bullpen.data.Column;
+import io.bullpen.data.SqlType;
 import io.bullpen.sql.CopyOptions;
 import io.bullpen.sql.ValueText;
 import java.math.BigDecimal;
@@ -73,7 +73,7 @@ public final class CopyFormat {
     /** Returns null if a field is NULL or has a special character. It avoids the printer and the copy of the format that the library creates for each line. */
     private @Nullable String tryFormatPlainRow(List<Column> columns, List<@Nullable Object> row) {
         StringBuilder line = new StringBuilder(16 * row.size());
-String quote = options.csv() ? String.valueOf(options.quote()) : "";
+        String quote = options.csv() ? String.valueOf(options.quote()) : "";
         for (int index = 0; index < row.size(); index++) {
             Object value = row.get(index);
             if (value == null) {
