@@ -56,6 +56,8 @@ class QueryErrorTest {
             SELECT i FROM events WHERE ^SUM(i) OVER (ORDER BY t) > 0 | 42803 | QUALIFY
             SELECT SUM(i) OVER (ORDER BY ^l) FROM events | 0A000 | use "t"
             SELECT SUM(i) OVER (ORDER BY t ROWS BETWEEN 1 PRECEDING AND ^1 FOLLOWING) FROM events | 0A000 | CURRENT ROW
+            SELECT SUM(i) OVER (ORDER BY t ROWS BETWEEN ^1 PRECEDING AND 2 PRECEDING) FROM events | 42601 | exchange its bounds
+            SELECT EMA(i, 0.5) OVER (ORDER BY t ROWS BETWEEN UNBOUNDED PRECEDING AND ^1 PRECEDING) FROM events | 0A000 | CURRENT ROW
             SELECT SUM(i) OVER (ORDER BY t ROWS ^1000001 PRECEDING) FROM events | 54000 | 1000000
             SELECT ^SUM(i) OVER w FROM events WINDOW w AS (w) | 42704 | WINDOW w AS
             SELECT 1 FROM events LEFT JOIN ^trades ON s = symbol | 0A000 | reference table

@@ -4,12 +4,15 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
+import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.functions.aggregate.Aggregates;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.ScalarFunction;
@@ -47,6 +50,9 @@ final class OverBinder {
 
     /** By partition key, the named call for each distinct unnamed one. */
     private final Map<List<Expression>, Map<OverCall, OverCall>> callsByKey = new LinkedHashMap<>();
+
+    /** Is {@link #callsByKey} for the calls that delay the results of those. */
+    private final Map<List<Expression>, Map<OverCall, OverCall>> delaysByKey = new LinkedHashMap<>();
 
     private final Map<Ranking, ColumnReference> ranks = new LinkedHashMap<>();
 
@@ -95,10 +101,36 @@ final class OverBinder {
                     keys.stream().filter(key -> !columns.isWindowColumn(key)).toList());
         }
         Expression time = requireEventOrder(over, window.orderBy());
+        if (window.endsBeforeCurrentRow()
+                && !AggregateSyntax.OVER_ONLY_NAMES.contains(syntax.getName())
+                && !context.canStoreRows(input)) {
+            return bindEarlierFrame(syntax, window, keys);
+        }
         Frame frame = columns != null && columns.isStart(time)
                 ? window.bindFrame(context).measureBetweenStarts(columns.window())
                 : window.bindFrame(context);
         return bindFunction(syntax, syntax.getName(), frame, call -> addCall(keys, call));
+    }
+
+    /** A frame that ends n rows before the current row is the frame of that row, so LAG delays its result. */
+    private Expression bindEarlierFrame(AggregateSyntax syntax, WindowSpecification window, List<Expression> keys) {
+        FrameCall.Bounds bounds = window.bindBounds(context, List.of());
+        boolean unbounded = bounds.start() == FrameCall.Bounds.UNBOUNDED_PRECEDING;
+        Literals.requireInteger(
+                Literal.of(unbounded ? -bounds.end() : -bounds.start(), SqlType.BIGINT),
+                "the count of preceding rows",
+                0,
+                WindowSpecification.MAX_FRAME_ROWS);
+        Frame frame = unbounded ? ALL_PRECEDING_ROWS : new Frame(Frame.Unit.ROWS, bounds.end() - bounds.start());
+        return bindFunction(syntax, syntax.getName(), frame, call -> {
+            Expression result = addCall(keys, call);
+            var lag = new AggregateCall("", AggregateFunction.LAG, result, result.type());
+            Expression delayed =
+                    addCall(delaysByKey, keys, new OverCall(lag, new Frame(Frame.Unit.ROWS, -bounds.end()), 0));
+            return call.aggregate().function().hasTrait(AggregateDefinition.Trait.COUNTING)
+                    ? Conditions.buildCoalesce(List.of(delayed, Literals.ofInt(0)))
+                    : delayed;
+        });
     }
 
     private Expression bindStoredCall(AggregateSyntax syntax, WindowSpecification window, List<Expression> keys) {
@@ -308,6 +340,17 @@ final class OverBinder {
 
     private Expression bindEma(AggregateSyntax syntax, Function<OverCall, Expression> registrar, Frame frame) {
         Arguments arguments = syntax.bindArguments(binder).requireCount(2);
+        if (frame.preceding() != Frame.UNBOUNDED) {
+            throw context.createUnsupportedError(syntax.call(), "EMA covers all preceding rows; remove the frame");
+        }
+        Expression value = syntax.applyFilter(arguments.getDouble(0), binder);
+        if (!Expressions.collectColumns(arguments.getValue(1)).isEmpty()) {
+            Expression factor = syntax.applyFilter(arguments.getDouble(1), binder);
+            return registrar.apply(new OverCall(
+                    new AggregateCall("", AggregateFunction.VARIABLE_EMA, value, factor, SqlType.DOUBLE),
+                    ALL_PRECEDING_ROWS,
+                    0));
+        }
         double alpha = Double.parseDouble(arguments.getConstant(1, SqlType.DOUBLE));
         if (alpha <= 0 || alpha > 1) {
             throw arguments.createValueError(
@@ -315,10 +358,6 @@ final class OverBinder {
                     Double.toString(alpha),
                     "a smoothing factor above 0 and at most 1; n periods correspond to 2 / (n + 1)");
         }
-        if (frame.preceding() != Frame.UNBOUNDED) {
-            throw context.createUnsupportedError(syntax.call(), "EMA covers all preceding rows; remove the frame");
-        }
-        Expression value = syntax.applyFilter(arguments.getDouble(0), binder);
         return registrar.apply(new OverCall(
                 new AggregateCall("", AggregateFunction.EMA, value, SqlType.DOUBLE), ALL_PRECEDING_ROWS, alpha));
     }
@@ -334,8 +373,12 @@ final class OverBinder {
     }
 
     private Expression addCall(List<Expression> keys, OverCall unnamed) {
-        return callsByKey
-                .computeIfAbsent(keys, _ -> new LinkedHashMap<>())
+        return addCall(callsByKey, keys, unnamed);
+    }
+
+    private Expression addCall(
+            Map<List<Expression>, Map<OverCall, OverCall>> target, List<Expression> keys, OverCall unnamed) {
+        return target.computeIfAbsent(keys, _ -> new LinkedHashMap<>())
                 .computeIfAbsent(
                         unnamed,
                         _ -> new OverCall(context.nameCall(unnamed.aggregate()), unnamed.frame(), unnamed.alpha()))
@@ -345,8 +388,13 @@ final class OverBinder {
 
     /** Appends the nodes of the collected calls to {@code relation}. A ranking keeps all rows until it is limited. */
     Relation appendNodes(Relation relation) {
-        LogicalNode node = relation.node();
-        for (Map.Entry<List<Expression>, Map<OverCall, OverCall>> entry : callsByKey.entrySet()) {
+        LogicalNode node = appendCalls(appendCalls(relation.node(), callsByKey), delaysByKey);
+        return storedFrames.appendTable(appendRankings(relation.withNode(node)));
+    }
+
+    private static LogicalNode appendCalls(LogicalNode source, Map<List<Expression>, Map<OverCall, OverCall>> calls) {
+        LogicalNode node = source;
+        for (Map.Entry<List<Expression>, Map<OverCall, OverCall>> entry : calls.entrySet()) {
             long gapNanos = entry.getKey().stream()
                     .filter(OverBinder::isSessionGap)
                     .mapToLong(gap -> Literals.requireIntervalNanos(gap, "the gap"))
@@ -358,7 +406,7 @@ final class OverBinder {
                     List.copyOf(entry.getValue().values()),
                     gapNanos);
         }
-        return storedFrames.appendTable(appendRankings(relation.withNode(node)));
+        return node;
     }
 
     /**

@@ -70,6 +70,12 @@ record WindowSpecification(SqlNodeList partitionBy, SqlNodeList orderBy, SqlWind
                 || (SqlWindow.isUnboundedPreceding(lower) && upper != null && SqlWindow.isUnboundedFollowing(upper));
     }
 
+    /** Returns true for a ROWS frame that ends at {@code n PRECEDING}. */
+    boolean endsBeforeCurrentRow() {
+        SqlNode upper = frameClause.getUpperBound();
+        return frameClause.isRows() && upper != null && upper.getKind() == SqlKind.PRECEDING;
+    }
+
     Frame bindFrame(BindingContext context) {
         SqlNode lower = frameClause.getLowerBound();
         SqlNode upper = frameClause.getUpperBound();
@@ -141,6 +147,7 @@ record WindowSpecification(SqlNodeList partitionBy, SqlNodeList orderBy, SqlWind
 
     private static QueryException createBoundError(BindingContext context, SqlNode bound) {
         return context.createUnsupportedError(
-                bound, "a frame must end at the current row; use BETWEEN n PRECEDING AND CURRENT ROW");
+                bound,
+                "a frame must end at the current row, or before it for an aggregate over ROWS; use BETWEEN n PRECEDING AND CURRENT ROW");
     }
 }

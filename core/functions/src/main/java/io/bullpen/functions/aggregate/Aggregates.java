@@ -88,7 +88,15 @@ public final class Aggregates {
             .withParameters(DOUBLE)
             .withTraits(FALLIBLE)
             .buildWithState(
-                    context -> new NumericStates.ExponentialAverage(context.constant()),
+                    context -> new NumericStates.ExponentialAverage(_ -> context.constant()),
+                    NumericStates.ExponentialAverage::writeAverage);
+
+    /** Requires an unbounded frame. Takes a value and its smoothing factor, which it clamps to the range from 0 to 1. */
+    public static final AggregateDefinition VARIABLE_EMA = defineAggregate()
+            .withParameters(DOUBLE, DOUBLE)
+            .withTraits(FALLIBLE)
+            .buildWithState(
+                    _ -> new NumericStates.ExponentialAverage(row -> Math.clamp(row.getSecondDouble(), 0, 1)),
                     NumericStates.ExponentialAverage::writeAverage);
 
     public static final AggregateDefinition VAR_POP = defineStatistic("VAR_POP", "STDDEV_POP")

@@ -20,4 +20,8 @@ public final class ArgumentRow {
     double getDouble() {
         return Double.longBitsToDouble(low);
     }
+
+    double getSecondDouble() {
+        return Double.longBitsToDouble(secondLow);
+    }
 }

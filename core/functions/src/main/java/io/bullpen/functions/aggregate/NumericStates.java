@@ -5,6 +5,7 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import java.util.function.ToDoubleFunction;
 
 /** The states that are a few numbers. */
 final class NumericStates {
@@ -170,16 +171,17 @@ final class NumericStates {
     }
 
     static final class ExponentialAverage extends Count {
-        private final double alpha;
+        private final ToDoubleFunction<ArgumentRow> smoothingFactor;
         private double average;
 
-        ExponentialAverage(double alpha) {
-            this.alpha = alpha;
+        ExponentialAverage(ToDoubleFunction<ArgumentRow> smoothingFactor) {
+            this.smoothingFactor = smoothingFactor;
         }
 
         @Override
         public void addRow(ArgumentRow row) {
             double value = row.getDouble();
+            double alpha = smoothingFactor.applyAsDouble(row);
             average = count++ == 0 ? value : alpha * value + (1 - alpha) * average;
         }
 

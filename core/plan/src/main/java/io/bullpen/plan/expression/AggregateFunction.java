@@ -36,6 +36,9 @@ public enum AggregateFunction {
     LAG(Aggregates.LAG),
     @Stored("EMA")
     EMA(Aggregates.EMA),
+    /** EMA with a smoothing factor in each row. */
+    @Stored("VARIABLE_EMA")
+    VARIABLE_EMA(Aggregates.VARIABLE_EMA),
     /** FIRST_VALUE with IGNORE NULLS, in a frame. */
     @Stored("FIRST_NON_NULL")
     FIRST_NON_NULL(Aggregates.FIRST_NON_NULL),

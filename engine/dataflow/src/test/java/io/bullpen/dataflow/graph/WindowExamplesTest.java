@@ -46,6 +46,26 @@ class WindowExamplesTest {
     }
 
     @Test
+    void aggregatesFramesThatEndBeforeTheCurrentRow() {
+        addRows("a 1 0, a 2 0, b 100 0.5, a 4 1, a 8 2, a 16 3");
+
+        assertResults("""
+                SELECT COUNT(*) OVER w, COALESCE(SUM(v) OVER w, -1), COALESCE(FIRST_VALUE(v) OVER w, -1),
+                  COALESCE(SUM(v) OVER (p ROWS BETWEEN UNBOUNDED PRECEDING AND 2 PRECEDING), -1), SUM(v) OVER (p ROWS 1 PRECEDING)
+                FROM events WINDOW p AS (PARTITION BY k ORDER BY t), w AS (p ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING)
+                """, "0 -1 -1 -1 1, 1 1 1 -1 3, 0 -1 -1 -1 100, 2 3 1 1 6, 2 6 2 3 12, 2 12 4 7 24");
+    }
+
+    @Test
+    void smoothsWithTheAlphaOfEachRow() {
+        addRows("a 40 0, a 20 1, a 80 2, a 50 3, a 200 4");
+
+        assertResults(
+                "SELECT CAST(EMA(v, (NULLIF(v, 80) - 30) / 40E0) OVER (PARTITION BY k ORDER BY t) AS INT) FROM events",
+                "40, 40, 40, 45, 200");
+    }
+
+    @Test
     void relatesEachResultToThoseOfItsWindow() {
         addRows("a 1 0.1, b 3 0.2, c 3 0.3, d 13 0.4, a 5 1.5");
 

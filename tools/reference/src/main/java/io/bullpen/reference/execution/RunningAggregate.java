@@ -44,6 +44,7 @@ interface RunningAggregate {
                 new Reduction((previous, value) -> previous instanceof Double average
                         ? ExactNumbers.checkDouble(alpha * (Double) value + (1 - alpha) * average)
                         : previous);
+            case VARIABLE_EMA -> new Reduction(RunningAggregate::smoothPair, RunningAggregate::getFirstArgument);
             default -> createRemovable(call);
         };
     }
@@ -57,7 +58,7 @@ interface RunningAggregate {
             case ARG_MIN, ARG_MAX -> new Multiset(call, createOrder(call));
             case FIRST_NON_NULL -> new ValueQueue(new ArrayDeque<>(), Deque::peekFirst);
             case LAST_NON_NULL -> new ValueQueue(new ArrayDeque<>(), Deque::peekLast);
-            case FIRST_VALUE, LAST_VALUE, LAG, LAG_NON_NULL, EMA, RANK, DENSE_RANK, AVG_OF_SUMS ->
+            case FIRST_VALUE, LAST_VALUE, LAG, LAG_NON_NULL, EMA, VARIABLE_EMA, RANK, DENSE_RANK, AVG_OF_SUMS ->
                 throw new IllegalArgumentException(call.function() + " does not support the removal of values");
         };
     }
@@ -67,6 +68,14 @@ interface RunningAggregate {
         Comparator<Object> byKey = Comparator.comparing(pair -> ((List<?>) pair).getLast(), BoxedValues::compareValues);
         return (call.function() == AggregateFunction.ARG_MIN ? byKey : byKey.reversed())
                 .thenComparing(RunningAggregate::getFirstArgument, BoxedValues::compareValues);
+    }
+
+    /** Returns a list of the average after a {@code pair} of a value and its smoothing factor. */
+    private static Object smoothPair(Object previous, Object pair) {
+        double alpha = Math.clamp((Double) ((List<?>) pair).getLast(), 0, 1);
+        return getFirstArgument(previous) instanceof Double average
+                ? List.of(ExactNumbers.checkDouble(alpha * (Double) getFirstArgument(pair) + (1 - alpha) * average))
+                : previous;
     }
 
     static Object getFirstArgument(Object pair) {
