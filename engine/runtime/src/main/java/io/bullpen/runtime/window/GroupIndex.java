@@ -21,6 +21,9 @@ final class GroupIndex {
     /** An emptied index frees its arrays if they are this many times larger than its last contents needed. */
     private static final long MAX_EXCESS_FACTOR = 4;
 
+    /** They must be so more than this many times in a row, because a cut can leave a pane any fraction of its rows. */
+    private static final int MAX_EXCESS_COUNT = 4;
+
     /** Shorter arrays stay, because the panes of different key ranges take turns in them. */
     private static final int MAX_KEPT_LENGTH = 1 << 14;
 
@@ -32,6 +35,7 @@ final class GroupIndex {
     private int[] keyIds = {};
     private int[] groups = {};
     private int size;
+    private int excessCount;
 
     /** The key ID of the first element of {@code denseGroups}. No key has a lower one. */
     private int firstKeyId;
@@ -145,18 +149,19 @@ final class GroupIndex {
     }
 
     void clear() {
-        if (denseGroups.length > MAX_KEPT_LENGTH + MAX_EXCESS_FACTOR * MAX_SLOTS_PER_GROUP * size) {
+        boolean excessive = denseGroups.length > MAX_KEPT_LENGTH + MAX_EXCESS_FACTOR * MAX_SLOTS_PER_GROUP * size
+                || keyIds.length > MAX_KEPT_LENGTH + MAX_EXCESS_FACTOR * size;
+        excessCount = excessive ? excessCount + 1 : 0;
+        if (excessCount > MAX_EXCESS_COUNT) {
             denseGroups = IntArrays.EMPTY_ARRAY;
+            keyIds = IntArrays.EMPTY_ARRAY;
+            groups = IntArrays.EMPTY_ARRAY;
         } else if (denseGroups.length > MAX_FILLED_SLOTS_PER_GROUP * size) {
             for (int i = 0; i < size; i++) {
                 denseGroups[Math.min(keyIds[i] - firstKeyId, denseGroups.length - 1)] = AggregateTable.EMPTY_GROUP;
             }
         } else {
             Arrays.fill(denseGroups, AggregateTable.EMPTY_GROUP);
-        }
-        if (keyIds.length > MAX_KEPT_LENGTH + MAX_EXCESS_FACTOR * size) {
-            keyIds = IntArrays.EMPTY_ARRAY;
-            groups = IntArrays.EMPTY_ARRAY;
         }
         sparseGroups = null;
         size = 0;

@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes groups to {@link Segment}s, and merges segments into temporary panes.
@@ -79,7 +80,12 @@ final class SegmentLogs {
 
     /** Stores {@code batches} of the table of {@code codec}, which are not empty. */
     Segment writeSegment(
-            Segment.Kind kind, long startIndex, long endIndex, GroupCodec codec, List<GroupBatch> batches) {
+            Segment.Kind kind,
+            long startIndex,
+            long endIndex,
+            GroupCodec codec,
+            List<GroupBatch> batches,
+            @Nullable Position commonPosition) {
         buffer.setLength(0);
         int groupCount = 0;
         for (GroupBatch batch : batches) {
@@ -89,7 +95,7 @@ final class SegmentLogs {
                 words[i] = batch.getKeyIds()[i];
             }
             ColumnCodec.writeWords(buffer, words, batch.size());
-            codec.writeGroups(buffer, batch.getGroups(), batch.size(), /* atCut= */ false);
+            codec.writeGroups(buffer, batch.getGroups(), batch.size(), commonPosition);
             groupCount += batch.size();
         }
         int byteCount = buffer.getLength();
@@ -103,7 +109,8 @@ final class SegmentLogs {
     Segment mergeSegments(
             KeyRange range, List<Segment> segments, Scope scope, Segment.Kind kind, long startIndex, long endIndex) {
         Pane merged = loadPane(range, segments, scope);
-        Segment segment = writeSegment(kind, startIndex, endIndex, aggregates.getCodec(scope), merged.listBatches());
+        Segment segment =
+                writeSegment(kind, startIndex, endIndex, aggregates.getCodec(scope), merged.listBatches(), null);
         releasePane(merged);
         return segment;
     }

@@ -2,6 +2,7 @@ package io.bullpen.runtime.window;
 
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.data.Position;
 import io.bullpen.runtime.window.aggregate.AggregateTable.Scope;
 import io.bullpen.runtime.window.aggregate.GroupCodec;
 import io.bullpen.runtime.window.aggregate.GroupLayout;
@@ -93,8 +94,9 @@ final class StoredPanes {
         return paneIndex;
     }
 
-    /** Stores the groups of {@code pane}, which belong to the table of {@code codec}. */
-    void addPane(Pane pane, GroupCodec codec) {
+    /** Stores the groups of {@code pane}, with {@code commonPosition} as for {@link GroupCodec#writeGroups}. */
+    void addPane(Pane pane, @Nullable Position commonPosition) {
+        GroupCodec codec = pane.getAggregates().getCodec(Scope.ALL);
         GroupBatch sorted = pane.listSortedGroups();
         forEachRange(sorted, (range, start, end) -> {
             int firstKeyId = sorted.getKeyIds()[start];
@@ -112,8 +114,8 @@ final class StoredPanes {
         forEachRange(sorted, (range, start, end) -> {
             long index = pane.getIndex();
             List<Segment> segments = range.selectPanes(index, index + 1);
-            segments.add(
-                    logs.writeSegment(Segment.Kind.FLUSHED, index, index + 1, codec, sorted.listBatches(start, end)));
+            segments.add(logs.writeSegment(
+                    Segment.Kind.FLUSHED, index, index + 1, codec, sorted.listBatches(start, end), commonPosition));
             range.keyIdLimit = Math.max(range.keyIdLimit, sorted.getKeyIds()[end - 1] + 1);
             compactSegments(range, segments, MIN_FLUSH_RATIO + range.choosePhase(MIN_FLUSH_RATIO + 1));
             if (segments.getLast().groupCount() > 2 * MAX_RANGE_GROUP_COUNT) {
@@ -260,7 +262,8 @@ final class StoredPanes {
                         segments.getFirst().startIndex(),
                         segments.getLast().endIndex(),
                         codec,
-                        sorted.listBatches(start, end)));
+                        sorted.listBatches(start, end),
+                        null));
                 part.keyIdLimit = Math.max(part.keyIdLimit, sorted.getKeyIds()[end - 1] + 1);
             });
             logs.releasePane(pane);

@@ -4,6 +4,7 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EvaluationError;
+import io.bullpen.data.Position;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.TimeGrid;
 import io.bullpen.plan.expression.WindowGrid;
@@ -37,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class WindowMergeOperator extends PaneOperator implements KeyedOperator {
-    /** The write buffer is flushed when its groups have this size, and is freed if it has twice this size in all. */
-    private static final long MAX_BUFFER_BYTES = 32 << 20;
+    /** The write buffer is flushed when its groups have this size, or half of it at the end of a step, and is freed if it has twice this size in all. */
+    private static final long MAX_BUFFER_BYTES = 48 << 20;
 
     /** The size of a group's entries in the index of its pane. */
     private static final int INDEX_BYTES = 12;
@@ -56,6 +57,10 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
     private final TimeGrid grid;
     private final PaneInput input;
     private final int maxBufferedGroupCount;
+
+    /** True if the input has no partial aggregates, so that each step brings all of its rows. */
+    private final boolean takesRows;
+
     private @Nullable WindowAssembler assembler;
 
     /** Every window that ends at or before the start of this pane has been emitted. */
@@ -63,6 +68,9 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
 
     /** True if the buffer may have groups of closed panes, from which state has already been derived. */
     private boolean bufferHasClosedPanes;
+
+    /** If not null, the segments have the rows before this position, and the buffer has all later ones of its panes. */
+    private @Nullable Position bufferStart;
 
     // The window that is being emitted, and the table of the groups in the current batch.
     private long windowEndIndex;
@@ -84,6 +92,7 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
         emittedAggregates = aggregates;
         maxBufferedGroupCount = (int) (MAX_BUFFER_BYTES / (aggregates.getGroupBytes() + INDEX_BYTES));
         PhysicalOperator.PaneAggregate pane = plan.pane();
+        takesRows = pane != null && !pane.combining();
         input = pane == null
                 ? new PaneInput(table, plan.keys(), /* combined= */ true, binder)
                 : new PaneInput(table, pane.keys(), pane.combining(), binder);
@@ -110,6 +119,7 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
             return false;
         }
         table.setKeys(state.getKeys());
+        bufferStart = isNew ? Position.BEGINNING : null;
         emittedIndex = isNew ? emittedIndex : header.readVarint();
         SegmentLogs.openLogs(state);
         // The cached windows outlast a graph, because building them again reads all of their panes.
@@ -152,8 +162,9 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
             }
         }
         emittedIndex = Math.max(emittedIndex, limitIndex);
-        if (step.cut()) {
+        if (step.cut() || (takesRows && table.countGroups() >= maxBufferedGroupCount / 2)) {
             flushPanesBefore(Long.MAX_VALUE);
+            bufferStart = step.end();
         }
         SegmentLogs logs = getStored().getLogs();
         if (logs.getRetainedBytes() > MAX_KEPT_MERGE_BYTES) {
@@ -164,13 +175,13 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
 
     @Override
     public void writeHeader(ByteWriter target) {
-        flushPanesBefore(Long.MAX_VALUE);
+        flushEarly();
         target.writeByte(plan.ordered() ? 1 : 0);
         target.writeVarint(emittedIndex);
         getStored().writeDirectory(target);
     }
 
-    /** The source is at a cut, so each of its panes becomes one group per key, without positions. */
+    /** The source is at a cut, so each of its panes becomes one group per key, whose position is the start of the pane. */
     @Override
     public void copyKeys(OperatorState source, KeyMapping keys) {
         var header = new ByteReader(source.getHeader());
@@ -301,7 +312,7 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
         }
         GroupCodec codec = source.getCodec(Scope.ALL);
         var encoded = new ByteWriter();
-        codec.writeGroups(encoded, batch.getGroups(), batch.size(), /* atCut= */ true);
+        codec.writeGroups(encoded, batch.getGroups(), batch.size(), table.getPaneStart(paneIndex));
         encoded.reserve(Long.BYTES);
         int[] groups = table.getOrCreatePane(paneIndex)
                 .getOrCreateGroups(batch.getKeyIds(), table.getKeys().size());
@@ -320,23 +331,37 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
         if (table.getRetainedBytes() > 2 * MAX_BUFFER_BYTES) {
             releaseBuffer();
         } else if (table.countGroups() >= maxBufferedGroupCount) {
-            flushPanesBefore(Long.MAX_VALUE);
+            flushEarly();
         }
     }
 
     private void releaseBuffer() {
-        flushPanesBefore(Long.MAX_VALUE);
+        flushEarly();
         table.releaseMemory();
+    }
+
+    /** Flushes all panes, although earlier rows than some of theirs may still arrive. */
+    private void flushEarly() {
+        if (!table.isEmpty()) {
+            bufferStart = null;
+            flushPanesBefore(Long.MAX_VALUE);
+        }
     }
 
     private void flushPanesBefore(long endIndex) {
         if (bufferHasClosedPanes) {
             bufferHasClosedPanes = false;
+            bufferStart = null;
             getStored().getRanges().forEach(getStored()::discardDerivedState);
         }
         while (!table.isEmpty() && table.getOldestPane().getIndex() < endIndex) {
             Pane pane = table.getOldestPane();
-            getStored().addPane(pane, table.getAggregates().getCodec(Scope.ALL));
+            getStored()
+                    .addPane(
+                            pane,
+                            bufferStart == null
+                                    ? null
+                                    : Position.max(bufferStart, table.getPaneStart(pane.getIndex())));
             table.removePane(pane);
         }
     }

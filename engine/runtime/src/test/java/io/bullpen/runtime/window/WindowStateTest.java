@@ -53,6 +53,22 @@ class WindowStateTest extends WindowFixture {
     }
 
     @Test
+    void storesNoPositionsAtACut() {
+        var harness = createHarness(
+                createPlan(TUMBLE, List.of(QUANTITY), List.of(createCall(AggregateFunction.LAST_VALUE, FLAG))));
+        List<Map<String, Object>> rows = new ArrayList<>();
+        for (long key = 0; key < 1000; key++) {
+            nextSequence += 1L << 40;
+            rows.add(createRow(0, QUANTITY, key));
+            rows.getLast().put(FLAG.name(), true);
+        }
+        harness.feedRows(rows);
+        finishAt(harness, 1);
+        // A key ID takes 2 bytes, and each sequence would take 7.
+        assertThat(harness.getOperator().getState().state().getLiveBytes()).isBetween(2_000L, 3_000L);
+    }
+
+    @Test
     void refusesAnUnknownSnapshotVersion() {
         var harness = createHarness(createPlan(TUMBLE, List.of(), List.of()));
         assertThatThrownBy(() -> harness.getOperator()

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * | for each state of the GroupLayout: byte count: varint | its partial columns, as by ColumnCodec |
  * </pre>
  *
- * <p>FIRST_VALUE and LAST_VALUE may omit their position at a cut. Every row that such a group still receives is later than the
- * value, and the start of the pane compares with it as the position would.
+ * <p>The positions of FIRST_VALUE and LAST_VALUE would be most of a bar's bytes. Groups that have all rows of an interval of event order
+ * need only one common position in that interval, which takes no bytes. Ordered groups have none, and neither have the formats 1 to 3.
  */
 public final class GroupCodec {
     private static final int MAX_KEPT_BUFFER_BYTES = 1 << 16;
@@ -42,15 +42,17 @@ public final class GroupCodec {
         return layout;
     }
 
-    /** Writes at most {@link Vector#BATCH_CAPACITY} groups, with positions unless they are written {@code atCut}. */
-    public void writeGroups(ByteWriter target, int[] groups, int groupCount, boolean atCut) {
+    /** Writes at most {@link Vector#BATCH_CAPACITY} groups, with {@code commonPosition} in place of their positions unless it is null. */
+    public void writeGroups(ByteWriter target, int[] groups, int groupCount, @Nullable Position commonPosition) {
         store.prefetchGroups(groups, groupCount);
         for (SharedAccumulator shared : accumulators) {
             buffer.setLength(0);
             Vector[] partials = shared.computePartials(groups, groupCount);
-            int columnCount = atCut && shared.accumulator() instanceof FirstLastAccumulator ? 1 : partials.length;
-            for (int i = 0; i < columnCount; i++) {
-                ColumnCodec.writeRows(buffer, partials[i], groupCount);
+            if (commonPosition != null && shared.accumulator() instanceof FirstLastAccumulator) {
+                FirstLastAccumulator.fillPositions(partials, groupCount, commonPosition);
+            }
+            for (Vector partial : partials) {
+                ColumnCodec.writeRows(buffer, partial, groupCount);
             }
             target.writeSlice(buffer.toSlice());
             if (buffer.getLength() > MAX_KEPT_BUFFER_BYTES) {
