@@ -166,3 +166,30 @@ Steps of twice the rows gained 0 to 5%, and were not kept, because they double a
 **The main job is still slower than 8f81eaf**, by 6 to 15%. Two profiles of second halves, from different runs, differ by these ns per event: lz4 and
 batches +83, the codecs +59, `OVER` +48, the exchange +10, garbage collection -11, readers -21 and the JIT compiler -68. The stages' gains above
 add up to more than the whole run gained. The operators changed meanwhile too, and no commit was timed by itself.
+
+## Each phase against its limit
+
+Two profiles of the worker in the second half of `bench --preload`, with two pinned threads on a shared Emerald Rapids VM, in ns per event. Each is one run, scaled to that run's CPU time.
+An event has 40 bytes of source record, 25 compressed, and 2.7 results of 37 bytes, 20 compressed. The limits are estimates, from 9 instructions per ns and 10 bytes per ns to and from the L3 cache.
+
+| phase | eecf6710 | 6a77fe30 | limit | how the limit was counted |
+| --- | --- | --- | --- | --- |
+| decompressing the source | 19 | 19 | 15 | the library, at 0.36 ns per byte |
+| [decoding](column-scans.md) | 80 | 57 | 27 | 20 instructions for each of 7 fields and 3 lookups, and 56 bytes to a cold chunk |
+| classifying and buffering | 46 | 38 | 11 | 25 instructions, and 80 bytes from a cold chunk |
+| encoding and routing results | 92 | 88 | 36 | 20 instructions for each of 12 fields that are not copied, and 92 bytes to a cold buffer |
+| [framing and compressing them](output-compression.md#a-compressor-that-compares-whole-records-with-vectors) | 229 | 93 | 48 | 110 instructions per row, 92 bytes from the buffer and 54 to the request |
+| the Kafka client, with record headers | 81 | 82 | 43 | a checksum and two copies per byte |
+| **total** | **547** | **377** | **180** | |
+
+Compressing checkpoints took a further 31 ns in the second run, because frames now keep their rows in pages. Half of the client's time is the kernel's `writev`.
+
+Input and output are thus at 2.1 times their limit, and no phase has more than about 50 ns left to gain. These attempts gained nothing measurable, and were not kept:
+
+| attempt | before | after |
+| --- | --- | --- |
+| one vector copy and one packed entry per shared prefix, in ns per suffix | 7.2 | 7.2 |
+| 32-byte vectors in the compressor, in ns per row | 28, 31 | 31, 33 |
+
+Selecting a step's rows with vectors took `RowChunk.releaseRows` from 10 to about 5 ns. The gather that follows takes 12, which are the first reads of rows that have left the L2 cache.
+Not tried: packing a result's numbers with vectors before the record loop, estimated at 8 ns, and receiving into direct buffers, at 4.
