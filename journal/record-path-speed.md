@@ -191,5 +191,8 @@ Input and output are thus at 2.1 times their limit, and no phase has more than a
 | one vector copy and one packed entry per shared prefix, in ns per suffix | 7.2 | 7.2 |
 | 32-byte vectors in the compressor, in ns per row | 28, 31 | 31, 33 |
 
+The loop that completes shared prefixes took one run of a result partition at a time, and the runs of rare keys have one or two rows. A chunk with short runs now chooses the
+target for each row. With four partitions and a mean run of one row, a suffix costs 1.4 times as much as with long runs, where it cost 2.15 times. Its share of the main job was not measured.
+
 Selecting a step's rows with vectors took `RowChunk.releaseRows` from 10 to about 5 ns. The gather that follows takes 12, which are the first reads of rows that have left the L2 cache.
 Not tried: packing a result's numbers with vectors before the record loop, estimated at 8 ns, and receiving into direct buffers, at 4.

@@ -12,8 +12,8 @@ interface RecordLoop {
      * Appends the rows {@code rows[first]} to {@code rows[end - 1]}, each to {@code targets[partitions[row]]}, or to
      * the first target if {@code partitions} is null. No record has more than {@code maxBytes}.
      *
-     * <p>A loop over prefixes or suffixes takes the rows {@code first} to {@code end - 1} themselves. They must have
-     * one target, with room for all of them.
+     * <p>A loop over prefixes or suffixes takes the rows {@code first} to {@code end - 1} themselves. Unless they are
+     * scattered, they must have one target, with room for all of them.
      *
      * @param prefixes null for a loop over whole records
      * @param prefixRows the prefix of each row, for a loop over suffixes

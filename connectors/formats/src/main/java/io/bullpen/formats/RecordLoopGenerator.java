@@ -73,7 +73,13 @@ final class RecordLoopGenerator {
     enum Part {
         RECORD,
         PREFIX,
-        SUFFIX
+        SUFFIX,
+        /** Is {@code SUFFIX} for rows whose target changes often. */
+        SCATTERED_SUFFIX;
+
+        boolean isSuffix() {
+            return this == SUFFIX || this == SCATTERED_SUFFIX;
+        }
     }
 
     /** What distinguishes the code of one loop. The first {@code keyCount} of {@code fields} form the key. */
@@ -125,6 +131,8 @@ final class RecordLoopGenerator {
                 code.aload(ROWS_SLOT).iload(FIRST_SLOT).iaload().istore(rowSlot);
                 emitWithTarget(this::emitRecord);
             });
+        } else if (shape.part() == Part.SCATTERED_SUFFIX) {
+            emitForEachRow(() -> emitWithTarget(this::emitRecord));
         } else {
             emitWithTarget(() -> emitForEachRow(this::emitRecord));
         }
@@ -152,7 +160,7 @@ final class RecordLoopGenerator {
     }
 
     private void emitRecord() {
-        if (shape.part() == Part.SUFFIX) {
+        if (shape.part().isSuffix()) {
             emitPrefixCopy();
         } else {
             emitKey();
@@ -168,7 +176,7 @@ final class RecordLoopGenerator {
     private void emitHeader() {
         code.aload(bytesSlot).iload(valueStartSlot).lload(HEADER_SLOT).loadConstant(shape.headerLength());
         emitFraming("putHeader", CD_void, BYTES, CD_int, CD_long, CD_int);
-        if (shape.part() != Part.SUFFIX) {
+        if (!shape.part().isSuffix()) {
             code.iinc(indexSlot, shape.headerLength());
         }
     }

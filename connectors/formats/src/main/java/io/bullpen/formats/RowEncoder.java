@@ -103,25 +103,30 @@ public final class RowEncoder {
 
     private FieldRange selectFields(Part part, int first, int end) {
         FieldWriter[] selected = Arrays.copyOfRange(writers, first, end);
+        RecordLoop loop = RecordLoopGenerator.getLoop(part, selected, part.isSuffix() ? 0 : keyCount, format);
         return new FieldRange(
-                part,
                 selected,
-                RecordLoopGenerator.getLoop(part, selected, part == Part.SUFFIX ? 0 : keyCount, format),
+                part == Part.RECORD ? null : loop,
+                part.isSuffix() ? RecordLoopGenerator.getLoop(Part.SCATTERED_SUFFIX, selected, 0, format) : loop,
                 header);
     }
 
     /** Consecutive fields of a record, with their loop. */
     private static final class FieldRange {
+        /** Beginning a run of one target costs about as much as choosing the target of this many rows. */
+        private static final int MIN_MEAN_RUN_LENGTH = 8;
+
         private final FieldWriter[] writers;
-        private final RecordLoop loop;
-        private final Part part;
+        private final @Nullable RecordLoop runLoop;
+        private final RecordLoop rowLoop;
         private final long header;
 
-        FieldRange(Part part, FieldWriter[] writers, RecordLoop loop, long header) {
+        /** {@code runLoop} takes rows that have one target. {@code rowLoop} takes any, unless it is the same. */
+        FieldRange(FieldWriter[] writers, @Nullable RecordLoop runLoop, RecordLoop rowLoop, long header) {
             this.header = header;
-            this.part = part;
             this.writers = writers;
-            this.loop = loop;
+            this.runLoop = runLoop;
+            this.rowLoop = rowLoop;
         }
 
         /** Runs the {@link RecordLoop} in chunks, and returns a bound on the bytes of any row. */
@@ -140,9 +145,10 @@ public final class RowEncoder {
                 for (int i = 0; i < writers.length; i++) {
                     maxBytes += writers[i].beginChunk(fields[i], rows, first, end);
                 }
+                RecordLoop loop = runLoop == null || hasShortRuns(partitions, first, end) ? rowLoop : runLoop;
                 int runStart = first;
                 while (runStart < end) {
-                    int runEnd = part == Part.RECORD ? end : reserveRun(runStart, end, partitions, targets, maxBytes);
+                    int runEnd = loop.equals(runLoop) ? reserveRun(runStart, end, partitions, targets, maxBytes) : end;
                     loop.appendRecords(
                             writers,
                             rows,
@@ -161,11 +167,23 @@ public final class RowEncoder {
             return batchMaxBytes;
         }
 
+        private static boolean hasShortRuns(int @Nullable [] partitions, int first, int end) {
+            if (partitions == null) {
+                return false;
+            }
+            int changeCount = 0;
+            for (int row = first + 1; row < end; row++) {
+                changeCount += -(partitions[row] ^ partitions[row - 1]) >>> 31;
+            }
+            return changeCount * MIN_MEAN_RUN_LENGTH > end - first;
+        }
+
         /** Returns the end of the rows from {@code start} on that have one target and fit in it, at least one. */
         private static int reserveRun(
                 int start, int end, int @Nullable [] partitions, ByteWriter[] targets, int maxBytes) {
             ByteWriter target = RecordFraming.selectTarget(targets, partitions, start);
-            int limit = Math.min(end, start + (target.reserve(maxBytes).length - target.getLength()) / maxBytes);
+            int freeBytes = target.reserve(maxBytes).length - target.getLength();
+            int limit = freeBytes >= (long) maxBytes * (end - start) ? end : start + freeBytes / maxBytes;
             if (partitions == null) {
                 return limit;
             }

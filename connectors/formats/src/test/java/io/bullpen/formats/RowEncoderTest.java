@@ -75,9 +75,13 @@ class RowEncoderTest {
                     format,
                     rows.columns,
                     Arrays.stream(keys).map(Vector::getType).toList());
+            // The partitions form short runs or long ones.
             int[] partitions = seed % 2 == 0
                     ? null
-                    : rows.random.ints(ROW_COUNT, 0, 10).map(draw -> draw / 9).toArray();
+                    : rows.random
+                            .ints(ROW_COUNT, 0, seed % 4 == 1 ? 2 : 30)
+                            .map(Integer::signum)
+                            .toArray();
             ByteWriter[] expected = {new ByteWriter(), new ByteWriter()};
             encoder.encodeRows(keys, vectors, selected, ROW_COUNT, partitions, expected);
 
