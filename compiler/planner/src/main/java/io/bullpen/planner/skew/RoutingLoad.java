@@ -33,6 +33,9 @@ final class RoutingLoad implements SplittableLoad {
     /** The part of a task's fair share from which a key is considered. */
     private static final double MIN_KEY_LOAD = 0.04;
 
+    /** The rows of a frequent key come in long runs, which cost this much of the mean. journal/work-items.md has the measurement. */
+    private static final double FREQUENT_ROW_FACTOR = 0.6;
+
     private static final int NOISE_STANDARD_DEVIATIONS = 5;
 
     private final PlanCosts.RoutingCosts costs;
@@ -111,7 +114,7 @@ final class RoutingLoad implements SplittableLoad {
 
     @Override
     public double getSerialFraction() {
-        return costs.unsplitNanos() == 0 ? 1 : costs.serialNanos() / costs.unsplitNanos();
+        return costs.unsplitNanos() == 0 ? 1 : FREQUENT_ROW_FACTOR * costs.serialNanos() / costs.unsplitNanos();
     }
 
     @Override

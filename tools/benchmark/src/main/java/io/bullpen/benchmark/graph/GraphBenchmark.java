@@ -177,7 +177,7 @@ public final class GraphBenchmark {
             rebuildCount += tasks.reviseDivisions();
         }
         if (planChange) {
-            tasks.switchPlan(endNanos);
+            tasks.switchPlan(endNanos, totals);
         }
     }
 

@@ -166,9 +166,11 @@ final class GraphTasks implements AutoCloseable {
         return rebuildCount;
     }
 
-    void switchPlan(long timeNanos) {
+    void switchPlan(long timeNanos, GraphTotals totals) {
         PhysicalPlan plan = workload.buildPlan(timeNanos, choices);
+        long startNanos = measureCpuNanos();
         graphs.replaceAll(graph -> graph.switchPlan(plan, workload.referenceRows()));
+        totals.addCpuTime("plan switch", measureCpuNanos() - startNanos);
     }
 
     long getRetainedBytes() {
