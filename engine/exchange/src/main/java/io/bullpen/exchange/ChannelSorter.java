@@ -1,6 +1,5 @@
 package io.bullpen.exchange;
 
-import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.SortKey;
@@ -29,17 +28,14 @@ final class ChannelSorter {
     private final Map<List<SortKey>, TimeSorter> sortersByTieBreakers = new LinkedHashMap<>();
     private final Map<OrderKey, Integer> indexesByOrder = new HashMap<>();
     private final List<RowOrder> orders = new ArrayList<>();
-    private final WordPool pool;
+    private final ExchangeResources resources;
     private final Set<Lane> lanes = EnumSet.of(Lane.UNSPLIT);
-
-    /** Holds one word of all rows. The sequences, the times and each packed word take turns in it, so it stays in the cache. */
-    private final Vector scratch = new Vector(SqlType.BIGINT);
 
     private record OrderKey(PhysicalOperator.@Nullable MergeOrder order, Lane splitLane) {}
 
     /** {@code columnBinder} adds a column to {@code columns}, and returns its index. */
-    ChannelSorter(ChannelColumns columns, ToIntFunction<Expression> columnBinder, WordPool pool) {
-        this.pool = pool;
+    ChannelSorter(ChannelColumns columns, ToIntFunction<Expression> columnBinder, ExchangeResources resources) {
+        this.resources = resources;
         this.columns = columns;
         this.columnBinder = columnBinder;
         frameReader = new FrameReader(columns, stringReceivers);
@@ -72,10 +68,14 @@ final class ChannelSorter {
         List<RowBlock> blocks = frameReader.readBlocks(frames);
         ReceivedRows received = new ReceivedRows(blocks, columns, stringReceivers);
         RowLayout layout = received.uniteLayouts(tileColumns);
-        sortersByTieBreakers.values().forEach(sorter -> sorter.sortRows(received, lanes, scratch));
+        ExchangeResources.SortBuffers buffers = resources.takeSortBuffers();
+        Vector scratch = buffers.words();
+        sortersByTieBreakers.values().forEach(sorter -> sorter.sortRows(received, lanes, scratch, buffers.sorter()));
         List<SortedRows> rowsByOrder = orders.stream()
                 .map(order -> order.orderRows(
-                        received, layout, pool.leaseArrays(layout.getWordCount(), _ -> received.getRowCount())))
+                        received,
+                        layout,
+                        resources.getPool().leaseArrays(layout.getWordCount(), _ -> received.getRowCount())))
                 .toList();
         scratch.reset(received.getRowCount());
         for (int word = 0; word < layout.getWordCount(); word++) {
@@ -84,14 +84,13 @@ final class ChannelSorter {
                 orders.get(index).storeWord(rowsByOrder.get(index), word, scratch.getWords());
             }
         }
+        resources.returnSortBuffers(buffers);
         blocks.forEach(RowBlock::release);
         return rowsByOrder;
     }
 
     long getRetainedBytes() {
-        return scratch.getArrayBytes()
-                + pool.getFreeBytes()
-                + frameReader.getRetainedBytes()
+        return frameReader.getRetainedBytes()
                 + stringReceivers.values().stream()
                         .mapToLong(StringReceiver::getRetainedBytes)
                         .sum()

@@ -12,7 +12,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,6 @@ public final class ExchangeSender {
 
     private final InputBinder input;
     private final int shardCount;
-    private final Function<Expression, ColumnStrings> stringsByColumn;
     private final Map<Expression, Integer> indexesByColumn = new HashMap<>();
     private final List<Column> columns = new ArrayList<>();
     private final List<Route> routes = new ArrayList<>();
@@ -39,7 +37,7 @@ public final class ExchangeSender {
     private final BitSet receivingShards = new BitSet();
     private final BitSet localShards = new BitSet();
     private final long threadShareBytes;
-    private final WordPool pool;
+    private final ExchangeResources resources;
     private long[][] packedWords = {};
     private int bufferedRowCount;
     private boolean hasExchanges;
@@ -58,13 +56,12 @@ public final class ExchangeSender {
     private record PackedBatch(
             RowLayout layout, int rowCount, @Nullable BlockStrings[] strings, long[] stringByteCounts) {}
 
-    /** {@code threadShareBytes} is a thread's share of the memory, which limits the dictionaries in {@code strings}. */
-    public ExchangeSender(InputBinder input, int shardCount, TaskStrings strings, long threadShareBytes) {
+    /** {@code threadShareBytes} is a thread's share of the memory, which limits the dictionaries in {@code resources}. */
+    public ExchangeSender(InputBinder input, int shardCount, ExchangeResources resources, long threadShareBytes) {
         this.input = input;
         this.shardCount = shardCount;
         this.threadShareBytes = threadShareBytes;
-        pool = new WordPool(threadShareBytes);
-        stringsByColumn = column -> strings.shareColumn(column, threadShareBytes);
+        this.resources = resources;
     }
 
     /** Sends the rows that are still buffered. */
@@ -85,7 +82,7 @@ public final class ExchangeSender {
     }
 
     ColumnStrings getStrings(Expression column) {
-        return stringsByColumn.apply(column);
+        return resources.shareColumn(column, threadShareBytes);
     }
 
     /** Returns true for the first exchange, which passes the batches of all. */
@@ -111,12 +108,12 @@ public final class ExchangeSender {
         });
     }
 
-    WordPool createPool() {
-        return new WordPool(threadShareBytes);
+    ExchangeResources getResources() {
+        return resources;
     }
 
     long getRetainedBytes() {
-        long byteCount = WordArrays.countBytes(packedWords) + pool.getFreeBytes() + frameWriter.getRetainedBytes();
+        long byteCount = WordArrays.countBytes(packedWords) + frameWriter.getRetainedBytes();
         for (Column column : columns) {
             byteCount += column.strings == null ? 0 : column.strings.getRetainedBytes();
         }
@@ -172,7 +169,7 @@ public final class ExchangeSender {
         int[] starts = route.router.getLaneStarts();
         int entryCount = starts[shardCount * Lane.COUNT];
         IntUnaryOperator rowCounts = word -> layout.getByteCount(word) == 0 ? 0 : entryCount;
-        WordPool.Lease lease = pool.leaseArrays(layout.getWordCount(), rowCounts);
+        WordPool.Lease lease = resources.getPool().leaseArrays(layout.getWordCount(), rowCounts);
         long[][] words = lease.getWords();
         for (int word = 0; word < words.length; word++) {
             WordArrays.gatherWords(packedWords[word], sortedRows, 0, rowCounts.applyAsInt(word), words[word]);

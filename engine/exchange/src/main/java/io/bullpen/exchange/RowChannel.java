@@ -28,7 +28,7 @@ public final class RowChannel implements StageChannel {
     /** Creates a channel that keeps each row in its shard if {@code routing} is null. */
     public RowChannel(@Nullable Routing routing, ExchangeSender sender, int shardIndex, StageLink link) {
         this.sender = sender;
-        sorter = new ChannelSorter(columns, this::bindColumn, sender.createPool());
+        sorter = new ChannelSorter(columns, this::bindColumn, sender.getResources());
         int shardCount = sender.getShardCount();
         router = new RowRouter(
                 routing == null || shardCount == 1

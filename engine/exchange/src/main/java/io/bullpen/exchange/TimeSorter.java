@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * sequence. Window results are ordered by their first tie breaker if that has words, and compared only if they also have one key.
  */
 final class TimeSorter {
-    private final WordSorter sorter = new WordSorter();
     private final SortColumn times;
 
     /** Is null if there are tie breakers. */
@@ -45,7 +44,6 @@ final class TimeSorter {
 
     long getBufferBytes() {
         return (long) order.length * Integer.BYTES
-                + sorter.getRetainedBytes()
                 + times.getRows().getArrayBytes()
                 + tieColumns.stream()
                         .mapToLong(column -> column.getRows().getArrayBytes())
@@ -58,7 +56,7 @@ final class TimeSorter {
     }
 
     /** Sorts each of {@code lanes}, and may overwrite {@code scratch}. */
-    void sortRows(ReceivedRows received, Set<Lane> lanes, Vector scratch) {
+    void sortRows(ReceivedRows received, Set<Lane> lanes, Vector scratch, WordSorter sorter) {
         int rowCount = received.getRowCount();
         order = IntArrays.grow(order, rowCount, 0);
         if (sequences == null) {
@@ -72,7 +70,7 @@ final class TimeSorter {
         for (Lane lane : lanes) {
             int start = received.getStart(lane);
             int end = received.getEnd(lane);
-            if (sequences == null || !tryConcatenateRuns(scratch.getWords(), start, end)) {
+            if (sequences == null || !tryConcatenateRuns(scratch.getWords(), start, end, sorter)) {
                 listRows(start, end, start);
                 if (minorWords != null) {
                     sorter.sortRows(minorWords, order, start, end);
@@ -116,7 +114,7 @@ final class TimeSorter {
      * Source rows arrive in runs of one partition with ascending offsets, so ordering the runs orders the rows by sequence. Returns
      * false if two runs overlap.
      */
-    private boolean tryConcatenateRuns(long[] words, int start, int end) {
+    private boolean tryConcatenateRuns(long[] words, int start, int end, WordSorter sorter) {
         IntArrayList starts = new IntArrayList();
         LongArrayList firstWords = new LongArrayList();
         for (int row = start; row < end; row = findRunEnd(words, row, end)) {

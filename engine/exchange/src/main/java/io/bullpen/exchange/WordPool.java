@@ -5,9 +5,12 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reuses the arrays of packed rows that pass to other threads. They live for a few steps, so the garbage collector would copy most
@@ -17,11 +20,11 @@ final class WordPool {
     /** Shorter arrays are cheaper to allocate than to keep. */
     private static final int MIN_POOLED_LENGTH = 256;
 
-    /** The free arrays may take this fraction of a thread's share of the memory. */
+    /** The free arrays may take this fraction of the task's share of the memory. */
     private static final int FREE_DIVISOR = 4;
 
     private final Int2ObjectMap<Deque<long[]>> freeArraysByLength = new Int2ObjectOpenHashMap<>();
-    private final long maxFreeBytes;
+    private long maxFreeBytes;
     private long freeBytes;
 
     /** The references to the arrays of some rows. An array that is never released is only not reused. */
@@ -48,12 +51,12 @@ final class WordPool {
         }
     }
 
-    WordPool(long threadShareBytes) {
-        maxFreeBytes = threadShareBytes / FREE_DIVISOR;
+    synchronized void setShareBytes(long byteCount) {
+        maxFreeBytes = byteCount / FREE_DIVISOR;
     }
 
     /** Returns one reference to {@code wordCount} arrays with unspecified contents. {@code rowCounts} takes the index of a word. */
-    synchronized Lease leaseArrays(int wordCount, IntUnaryOperator rowCounts) {
+    Lease leaseArrays(int wordCount, IntUnaryOperator rowCounts) {
         long[][] words = new long[wordCount][];
         Arrays.setAll(words, word -> takeArray(rowCounts.applyAsInt(word)));
         return new Lease(words);
@@ -68,34 +71,32 @@ final class WordPool {
             return new long[minLength];
         }
         int length = HashCommon.nextPowerOfTwo(minLength);
+        long[] array = pollArray(length);
+        return array == null ? new long[length] : array;
+    }
+
+    private synchronized long @Nullable [] pollArray(int length) {
         Deque<long[]> freeArrays = freeArraysByLength.get(length);
-        if (freeArrays == null || freeArrays.isEmpty()) {
-            return new long[length];
-        }
-        freeBytes -= (long) length * Long.BYTES;
-        return freeArrays.pop();
+        long[] array = freeArrays == null ? null : freeArrays.poll();
+        freeBytes -= array == null ? 0 : (long) length * Long.BYTES;
+        return array;
     }
 
-    /** Arrays of other lengths give way, because the steps that needed them have passed. */
-    private boolean tryMakeRoom(int length) {
-        long byteCount = (long) length * Long.BYTES;
-        if (freeBytes + byteCount > maxFreeBytes) {
-            freeArraysByLength.keySet().removeIf((int other) -> other != length);
-            freeBytes = freeArraysByLength.isEmpty()
-                    ? 0
-                    : byteCount * freeArraysByLength.get(length).size();
-        }
-        return freeBytes + byteCount <= maxFreeBytes;
-    }
-
+    /** At the limit, the length with the most free bytes gives up an array, because the steps that needed it have passed. */
     private synchronized void addArrays(long[][] arrays) {
         for (long[] array : arrays) {
-            if (array.length >= MIN_POOLED_LENGTH && tryMakeRoom(array.length)) {
+            if (array.length >= MIN_POOLED_LENGTH) {
                 freeArraysByLength
                         .computeIfAbsent(array.length, _ -> new ArrayDeque<>())
                         .push(array);
                 freeBytes += (long) array.length * Long.BYTES;
             }
+        }
+        while (freeBytes > maxFreeBytes) {
+            var _ = pollArray(Collections.max(
+                    freeArraysByLength.keySet(),
+                    Comparator.comparingLong(length ->
+                            (long) length * freeArraysByLength.get((int) length).size())));
         }
     }
 }

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 /** Connects the operators of one exchange in several tasks. Rows are lists of boxed values. */
 final class ExchangeHarness {
     private final List<ColumnReference> columns;
-    private final Map<Integer, TaskStrings> stringsByPair = new HashMap<>();
+    private final Map<Integer, ExchangeResources> resourcesByPair = new HashMap<>();
     private final List<Task> tasks;
     private long sentBytes;
 
@@ -47,7 +47,7 @@ final class ExchangeHarness {
             var sender = new ExchangeSender(
                     column -> () -> input.get(columns.indexOf(column)),
                     count,
-                    stringsByPair.computeIfAbsent(index / 2, _ -> new TaskStrings()),
+                    resourcesByPair.computeIfAbsent(index / 2, _ -> createResources()),
                     /* threadShareBytes= */ 1 << 22);
             RowChannel channel = new RowChannel(plan.routing(), sender, index, link);
             KeyClusters clusters = plan.order() == null || plan.order().clusters() == null
@@ -71,6 +71,12 @@ final class ExchangeHarness {
         tasks = IntStream.range(0, taskCount)
                 .mapToObj(index -> new Task(plan, index, taskCount))
                 .toList();
+    }
+
+    private static ExchangeResources createResources() {
+        ExchangeResources resources = new ExchangeResources();
+        resources.setShareBytes(1 << 22);
+        return resources;
     }
 
     void sendBatch(int taskIndex, List<List<Object>> rows) {

@@ -38,6 +38,9 @@ final class ExchangeBuilder {
         this.context = context;
         this.channelIndexes = channelIndexes;
         this.memoryBytes = memoryBytes;
+        context.exchanges()
+                .setShareBytes(
+                        context.getThreadShareBytes() * context.location().countLocalTasks());
     }
 
     ExchangeOperator createExchange(
@@ -68,7 +71,7 @@ final class ExchangeBuilder {
                 _ -> new ExchangeSender(
                         input.getScope(),
                         context.location().taskCount(),
-                        context.strings(),
+                        context.exchanges(),
                         context.getThreadShareBytes()));
         int index = channelIndexes.getAsInt();
         List<Integer> queryIds = new ArrayList<>();

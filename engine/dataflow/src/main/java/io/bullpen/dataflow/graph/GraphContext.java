@@ -2,13 +2,13 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.environment.WorkQueue;
-import io.bullpen.exchange.TaskStrings;
+import io.bullpen.exchange.ExchangeResources;
 import java.util.function.LongSupplier;
 
 /**
  * What all graphs of one shard use, whatever their plan.
  *
- * @param strings is shared with the other shards of the task
+ * @param exchanges is shared with the other shards of the task
  * @param sourceQueue runs the fragment that reads the source rows
  * @param queue runs the other fragments
  * @param nanoClock measures the duration of a work item, on its thread
@@ -16,14 +16,14 @@ import java.util.function.LongSupplier;
 public record GraphContext(
         TaskLocation location,
         PageStore pages,
-        TaskStrings strings,
+        ExchangeResources exchanges,
         WorkQueue sourceQueue,
         WorkQueue queue,
         LongSupplier nanoClock) {
     /** Returns the context of graphs that do all of their work on the calling thread. */
-    public static GraphContext ofCallingThread(TaskLocation location, PageStore pages, TaskStrings strings) {
+    public static GraphContext ofCallingThread(TaskLocation location, PageStore pages, ExchangeResources exchanges) {
         WorkQueue queue = WorkQueue.ofExecutor(Runnable::run);
-        return new GraphContext(location, pages, strings, queue, queue, () -> 0);
+        return new GraphContext(location, pages, exchanges, queue, queue, () -> 0);
     }
 
     long getThreadShareBytes() {

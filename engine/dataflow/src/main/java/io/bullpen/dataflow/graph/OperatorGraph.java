@@ -9,7 +9,7 @@ import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scheduler;
-import io.bullpen.exchange.TaskStrings;
+import io.bullpen.exchange.ExchangeResources;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.runtime.StageChannel;
@@ -74,7 +74,7 @@ public final class OperatorGraph implements TaskGraph {
             int taskCount,
             PageStore pages) {
         TaskLocation location = TaskLocation.ofSeparateProcess(taskIndex, taskCount);
-        return create(plan, referenceRows, GraphContext.ofCallingThread(location, pages, new TaskStrings()));
+        return create(plan, referenceRows, GraphContext.ofCallingThread(location, pages, new ExchangeResources()));
     }
 
     /** Returns a graph with empty state. {@code referenceRows} holds every table that {@code plan} joins, by name. */
@@ -223,10 +223,10 @@ public final class OperatorGraph implements TaskGraph {
     @Override
     public void reconcileMemory() {
         GraphContext context = parts.context();
-        long stringBytes =
-                context.strings().getRetainedBytes() / context.location().countLocalTasks();
+        long sharedBytes =
+                context.exchanges().getRetainedBytes() / context.location().countLocalTasks();
         parts.memory()
-                .reserveBuffers(stringBytes
+                .reserveBuffers(sharedBytes
                         + bufferGauges.stream().mapToLong(Supplier::get).sum());
     }
 

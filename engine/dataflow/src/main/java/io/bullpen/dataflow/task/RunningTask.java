@@ -32,7 +32,7 @@ import io.bullpen.dataflow.step.StageExchange;
 import io.bullpen.dataflow.step.StepPublisher;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
-import io.bullpen.exchange.TaskStrings;
+import io.bullpen.exchange.ExchangeResources;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -129,7 +129,7 @@ final class RunningTask {
                 () -> outputFull,
                 this::updateCredit,
                 exchange,
-                new TaskStrings(),
+                new ExchangeResources(),
                 timer,
                 this::onReadProgress);
         for (ShardActor actor : actors) {

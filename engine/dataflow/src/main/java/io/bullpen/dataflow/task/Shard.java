@@ -89,7 +89,7 @@ final class Shard {
         var context = new GraphContext(
                 links.getLocation(),
                 pages,
-                task.strings(),
+                task.exchangeResources(),
                 WorkQueue.ofExecutor(scope),
                 fragmentQueue,
                 scope::getElapsedNanos);

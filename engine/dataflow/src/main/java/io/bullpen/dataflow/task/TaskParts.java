@@ -7,7 +7,7 @@ import io.bullpen.dataflow.protocol.TaskCounters;
 import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.dataflow.step.StageExchange;
 import io.bullpen.environment.Scope;
-import io.bullpen.exchange.TaskStrings;
+import io.bullpen.exchange.ExchangeResources;
 import java.util.function.BooleanSupplier;
 import java.util.function.ObjIntConsumer;
 
@@ -29,6 +29,6 @@ record TaskParts(
         BooleanSupplier isOutputFull,
         Runnable outputListener,
         StageExchange exchange,
-        TaskStrings strings,
+        ExchangeResources exchangeResources,
         CheckpointTimer timer,
         ObjIntConsumer<ReadProgress> progressListener) {}

@@ -16,7 +16,7 @@ import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.dataflow.source.LoopbackSource;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.log.LogLoopback;
-import io.bullpen.exchange.TaskStrings;
+import io.bullpen.exchange.ExchangeResources;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
@@ -64,11 +64,11 @@ public final class PlanWarmer {
         Map<String, ReferenceRows> references = tables.stream()
                 .collect(Collectors.toMap(entry -> entry.table().name(), ReferenceEntry::getNewestVersion));
         StringDictionary strings = collectStrings(tables);
-        List<TaskStrings> taskStrings = List.of(new TaskStrings(), new TaskStrings());
+        List<ExchangeResources> resources = List.of(new ExchangeResources(), new ExchangeResources());
         IntStream.range(0, TASK_COUNT).forEach(task -> {
             var location = new TaskLocation(task, TASK_COUNT, other -> other / 2 == task / 2);
             graphs.add(OperatorGraph.create(
-                    plan, references, GraphContext.ofCallingThread(location, pages, taskStrings.get(task / 2))));
+                    plan, references, GraphContext.ofCallingThread(location, pages, resources.get(task / 2))));
             sourcesByTask.add(plan.listStreams().stream()
                     .<Function<Step, TaskGraph.SourceRows>>map(table -> {
                         SyntheticRows rows = new SyntheticRows(table, task, strings);

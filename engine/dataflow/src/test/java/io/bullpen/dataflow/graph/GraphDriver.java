@@ -8,7 +8,7 @@ import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.WorkQueue;
-import io.bullpen.exchange.TaskStrings;
+import io.bullpen.exchange.ExchangeResources;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.reference.execution.EventRow;
 import io.bullpen.runtime.Step;
@@ -124,14 +124,14 @@ final class GraphDriver {
                 .limit(random.nextInt(1, random.nextBoolean() ? 4 : 9))
                 .toList();
         PhysicalPlan plan = scenario.buildPlan(timeNanos, started.size());
-        Map<Integer, TaskStrings> stringsByWorker = new HashMap<>();
+        Map<Integer, ExchangeResources> resourcesByWorker = new HashMap<>();
         for (int index = 0; index < started.size(); index++) {
             int worker = index / TASKS_PER_WORKER;
             var location = new TaskLocation(index, started.size(), task -> task / TASKS_PER_WORKER == worker);
             var context = new GraphContext(
                     location,
                     started.get(index).pages,
-                    stringsByWorker.computeIfAbsent(worker, _ -> new TaskStrings()),
+                    resourcesByWorker.computeIfAbsent(worker, _ -> new ExchangeResources()),
                     queue,
                     queue,
                     () -> 0);

@@ -6,7 +6,7 @@ import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.environment.WorkQueue;
-import io.bullpen.exchange.TaskStrings;
+import io.bullpen.exchange.ExchangeResources;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
@@ -47,7 +47,7 @@ class PagedWindowTest {
                 item.run();
             });
             var context = new GraphContext(
-                    TaskLocation.ofSeparateProcess(0, 1), pages, new TaskStrings(), queue, queue, () -> 0);
+                    TaskLocation.ofSeparateProcess(0, 1), pages, new ExchangeResources(), queue, queue, () -> 0);
             TaskGraph graph =
                     OperatorGraph.create(Planner.buildPlan(workload.stream(), List.of(query)), Map.of(), context);
             List<StageMessage> messages = graph.runSourceStage(step, source).messages();

@@ -11,6 +11,11 @@ public final class MemorySizes {
     private static final long MIN_HEAP_BYTES = 1536L << 20;
     private static final long MIN_THREAD_HEAP_BYTES = 128L << 20;
 
+    /** A shard of 300 dissimilar queries has about 250 MiB of buffers, caches and open panes. With less, it keeps rebuilding them. */
+    private static final long PREFERRED_THREAD_HEAP_BYTES = 512L << 20;
+
+    private static final int PREFERRED_HEAP_DIVISOR = 3;
+
     private MemorySizes() {}
 
     /** Returns the memory of the machine or container. */
@@ -29,8 +34,10 @@ public final class MemorySizes {
 
     /** Returns the heap of a worker that has {@code totalBytes} in all. Plans and buffers need a part that does not shrink with those. */
     public static long computeHeapBytes(long totalBytes, int threadCount) {
+        long preferredBytes = Math.min(
+                totalBytes / PREFERRED_HEAP_DIVISOR, MIN_HEAP_BYTES + PREFERRED_THREAD_HEAP_BYTES * threadCount);
         return Math.max(
-                totalBytes / HEAP_DIVISOR,
+                Math.max(totalBytes / HEAP_DIVISOR, preferredBytes),
                 Math.min(totalBytes / 4 * 3, MIN_HEAP_BYTES + MIN_THREAD_HEAP_BYTES * threadCount));
     }
 }

@@ -16,7 +16,7 @@ import io.bullpen.environment.SerialQueue;
 import io.bullpen.environment.ThreadScheduler;
 import io.bullpen.environment.WorkPool;
 import io.bullpen.environment.WorkQueue;
-import io.bullpen.exchange.TaskStrings;
+import io.bullpen.exchange.ExchangeResources;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
@@ -62,14 +62,14 @@ final class GraphTasks implements AutoCloseable {
         queue = new WorkPool(threads).createQueue(WorkPool.FOREGROUND_WEIGHT);
         PhysicalPlan plan = workload.buildPlan(startNanos, choices);
         int workerCount = settings.workerCount();
-        List<TaskStrings> strings =
-                Stream.generate(TaskStrings::new).limit(workerCount).toList();
+        List<ExchangeResources> resources =
+                Stream.generate(ExchangeResources::new).limit(workerCount).toList();
         for (int shard = 0; shard < settings.taskCount(); shard++) {
             int worker = shard % workerCount;
             var context = new GraphContext(
                     new TaskLocation(shard, settings.taskCount(), other -> other % workerCount == worker),
                     PageStore.createUnlimited(),
-                    strings.get(worker),
+                    resources.get(worker),
                     new SerialQueue(queue),
                     queue,
                     THREADS::getCurrentThreadCpuTime);
