@@ -20,6 +20,7 @@ import io.bullpen.runtime.over.function.SlidingSum;
 import io.bullpen.runtime.over.history.CumulativeStates;
 import io.bullpen.runtime.over.history.ExtremeDeques;
 import io.bullpen.runtime.over.history.FrameCursor;
+import io.bullpen.runtime.over.history.PreviousRowCursor;
 import io.bullpen.runtime.over.history.RangeCursor;
 import io.bullpen.runtime.over.history.Ranks;
 import io.bullpen.runtime.over.history.RowHistory;
@@ -57,7 +58,8 @@ final class OperatorCalls {
             boolean findsFirstRows,
             long startNanos,
             @Nullable Expression demand,
-            boolean sharesFrames) {}
+            boolean sharesFrames,
+            @Nullable Expression cachedArgument) {}
 
     /** Calls that are not in {@code boundNames} only update the stored state. */
     OperatorCalls(
@@ -152,7 +154,10 @@ final class OperatorCalls {
                 aggregate.function() == AggregateFunction.FIRST_VALUE,
                 call.getStartNanos(),
                 call.demand(),
-                sharesFrames);
+                sharesFrames,
+                aggregate.function() == AggregateFunction.LAG && call.getFrame().preceding() == 1
+                        ? aggregate.argument()
+                        : null);
         FrameCursor cursor = cursors.computeIfAbsent(key, _ -> createCursor(key, call));
         if (CursorValue.supportsCall(aggregate)) {
             return new CursorValue(aggregate, cursor, assignment.columns());
@@ -174,6 +179,9 @@ final class OperatorCalls {
                 key.startNanos(),
                 demandedRows.apply(call),
                 key.sharesFrames());
+        if (key.cachedArgument() != null) {
+            return new PreviousRowCursor(source, key.cachedArgument());
+        }
         return key.frame().unit() == Frame.Unit.ROWS
                 ? new RowsCursor(source, Math.toIntExact(key.rowLimit()), key.findsFirstRows())
                 : new RangeCursor(source, key.frame(), key.findsFirstRows());

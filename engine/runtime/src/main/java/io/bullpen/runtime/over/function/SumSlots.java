@@ -73,17 +73,26 @@ final class SumSlots {
         for (int i = 0; holdsDigits && offsets.length > 1 && i < count; i++) {
             upper[i] = Memory.getLong(records[i] + offsets[1]);
         }
-        for (int i = 0; !holdsDigits && i < count; i++) {
+        if (!holdsDigits) {
+            extractDigits(records, count, lower, upper);
+        }
+        return unknownBits < 0;
+    }
+
+    /** Replaces the count of each known sum in {@code lower} by its digit 0. */
+    private void extractDigits(long[] records, int count, long[] lower, long[] upper) {
+        Memory.prefetch(records, count, offsets[FRAME_SUM_WORDS - 1]);
+        int lastDigit = format.getDigitCount() - 1;
+        for (int i = 0; i < count; i++) {
             if (lower[i] != SlotTable.UNKNOWN) {
                 var sum = new FrameSum(
                         (int) lower[i],
                         Memory.getLong(records[i] + offsets[1]),
                         Memory.getLong(records[i] + offsets[2]));
-                upper[i] = format.extractDigit(sum, format.getDigitCount() - 1);
+                upper[i] = format.extractDigit(sum, lastDigit);
                 lower[i] = format.extractDigit(sum, 0);
             }
         }
-        return unknownBits < 0;
     }
 
     void storeSums(long[] records, int count, SumDigits sums) {

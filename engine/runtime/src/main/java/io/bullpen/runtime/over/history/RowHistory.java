@@ -338,6 +338,7 @@ public final class RowHistory implements KeyedStructure {
             for (int offset = CACHE_LINE_BYTES; offset < rowOffset; offset += CACHE_LINE_BYTES) {
                 bits += Memory.getByte(record + offset);
             }
+            bits += Memory.getByte(record + rowOffset - 1);
             bits += Memory.getByte(record + rowOffset + (long) (Memory.getInt(record) & (CHUNK_ROWS - 1)) * rowSize);
         }
         Memory.consumeBits(bits);

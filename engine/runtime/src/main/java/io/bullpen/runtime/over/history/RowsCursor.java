@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A frame of the last {@code limit} rows. The row that leaves it is the one {@code limit} rows before the one that enters. In a long
  * run that is mostly a row of the tile, which the history need not have.
  */
-public final class RowsCursor extends FrameCursor {
+public sealed class RowsCursor extends FrameCursor permits PreviousRowCursor {
     /** Rows are listed in groups of this size, so that a short run has no branch that depends on its length. */
     private static final int GROUP_ROWS = 4;
 
@@ -134,7 +134,7 @@ public final class RowsCursor extends FrameCursor {
         }
     }
 
-    private long findNextRow(Walk walk, int index) {
+    final long findNextRow(Walk walk, int index) {
         if (walk.remainingBits[index] == 0) {
             walk.remainingBits[index] = enterNextChunk(walk, index);
         }
