@@ -2,8 +2,8 @@
 
 ## Problem
 
-A task is one thread with one range of keys, for all queries. A frequent key therefore needs [time slices](hot-keys.md), and slices are not free: all rows of
-a split exchange wait in a queue for two stages, and their filters and joins run twice. Each further task also repeats the fixed cost of every operator.
+Until 6b9b3a6a, a task was one thread with one range of keys, for all queries. A frequent key therefore needed [time slices](hot-keys.md), and slices are not free: all rows of
+a split exchange wait in a queue for two stages, and their filters and joins run twice. Each further task also repeated the fixed cost of every operator.
 
 Cells are CPU ns per event of `bench-graph --tasks 8`, in all tasks and (in the busiest), by the [method of the tiles](tiles.md#method). Each row ran at one time, once.
 
@@ -41,38 +41,86 @@ Mix 42864 on 8 threads and 8 cores of the loaded VM, one after another, in ns pe
 - The groups cost as much CPU as the slices that they replace, because the prototype repeats the exchange. The design below shares it.
 - Not measured: more than 8 threads, a key with half of the rows, and a quiet machine.
 
-## Why it has not landed
+## Design
 
-A task also reads, decodes, commits and checkpoints on its thread, and input and output are 46% of the main job. One task per worker with only the stages on
-a pool would put all of that on one thread. So the readers and the writer have to move to the pool in the same change as the task count, and none of it has been simulated.
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| A real and a simulated pool? | One `WorkPool` over `Scheduler`s. An item is bound to its thread before that runs, so the simulated delays vary the order. | Two implementations: the simulation would not have tested the real one. |
+| Priorities | Queues share time by weight. Within a queue the lowest rank starts first: actors, then the oldest step. | One global priority, under which a catch-up starves. A query can later get a queue of its own. |
+| Where do readers, restores and uploads run? | In the shard's actor, a serial queue on the pool. Their code stayed single-threaded. | On the protocol thread, with items for decoding. Classifying a record is work per row too. |
+| The unit within a shard | A *fragment*: a connected part of the graph between exchanges, with its own buffers, timer and outputs. | Making scopes and buffer pools thread-safe, which costs in every tile. |
+| Who divides a frequent key by query? | The shard, from measured times, by rebuilding its graph at a checkpoint. | The planner: it overrates frequent keys twofold (below), and needs a catalog entry and a cut in all shards. A fixed division in all shards: each part repeats the unpacking and the masks, for all rows instead of one shard's. |
+| How are filters shared by two parts? | The shard's plan gets copies of them, so the graph builder knows nothing of divisions. Each copy reports errors to its own queries. | Dividing only between the direct consumers of an exchange: one join often leads to half of the work. |
+| Measuring a running fragment | A gauge returns its last value, and the running item refreshes it. | Measurement items, which a plan switch would have to wait for. |
 
-## Plan
+A shard can rebuild alone only if its channels depend on nothing but the plan. So operators are no longer reattached to the next graph: one that outlived its plan kept binding
+columns of dropped queries. `rebuildGraph` compares the channels before and after. A switch of up to 300 queries takes 11 ms per shard on average (60 switches, shared machine).
 
-Each step leaves main passing. Steps 1 to 3 keep one task per thread.
+`GraphDriver` gives each shard another random division, and runs all items in a random order. That found one bug: a part started before the sorter on which it depended.
 
-1. **`WorkPool` in `core/environment`:** `submit(priority, Runnable)`, with the completion posted to the task's `Scheduler`. The real one has a thread per core, each wrapped by
-   `CpuMeter.meterThread`. The simulated one runs one item at a time, in a seeded order, and charges `SimulatedProcess.getCpu()`.
-2. **Asynchronous stages.** `StepRunner.runStage` submits the stage, and continues in `finishStage`. `yieldedStep` already stops all other stages meanwhile, so it becomes
-   "an item is running". Everything that touches the graph from the scheduler must wait for that item: `StateMonitor`, `profileQuery`, `listLargestQueries`, `GraphSwitcher` and `writeState`.
-   `RowBuffer.releaseRows` is lazy and its chunks are reused by the next fetch, so stage 0 must own the released chunks until it ends. The scheduler then runs only
-   the protocol, which takes the `Sequencer` off the path of long stages.
-3. **Shards.** A `TaskGraph` holds several `OperatorGraph`s, whose `TaskLocation` counts shards. A `StageMessage` bundles the messages of shard pairs. A state file
-   has a section per shard, and `restoreState` passes each to the shards whose key groups it overlaps, as a rescaling does today. `OutputChunk`s are ordered by sending shard, which keeps slices in order.
-   Each shard needs its own `PageStore`, `BufferPool` and `StateStore`.
-4. **Input and output as items.** `SharedDecoding` already decodes on other threads; make that the only path. One dictionary per column and worker then replaces the
-   `StringEncoder` between local shards. Compress in the item that encoded the rows.
-5. **One task per worker,** with about as many shards as threads. `Generation.TaskSlot` gets a shard range in place of `threadIndex`. Stored generations convert as a rescaling does.
-6. **Items within a shard.** The first unit is a channel: `RowChannel.receiveFrames` with all that follows it. What those items share today, and must get per item or make immutable:
+**Slices and operator groups were not deleted,** although the plan said so. The frames of a key set became [one operator](frame-history.md), which no division splits. Slices remain for a key whose
+largest operator overloads a thread, or that overloads a worker, and operator groups are the way to split frames that cannot be sliced. On one worker, the planner now chooses:
 
-   | shared object | change |
-   | --- | --- |
-   | `ReceivedRows` and `WordSorter` of an `ExchangeInput` | one per pool thread; the dictionaries are read-only once the string channel has run |
-   | `BufferPool`, `StringResults`, `OperatorTimer`, `RowCounter` | one per item group |
-   | `SharedKeyTable`, by stage and keys | by stage, keys and item group |
-   | `LookupTable.matchesByDictionary` | one per item group; the columns and the index are immutable |
-   | `ExchangeGroup` outboxes, `OutputCollector` | buffers per item group, concatenated in group order |
-   | `GraphMemory`, `PageStore`, `StateStore` | eviction only between items; counters atomic |
-   | `Stage` listeners | a list per item group |
-7. **A hot key by query.** Divide the consumers of one exchange among several items over the same ordered words (`ReceivedRows.orderRows`, computed eagerly). Each item unpacks its own tiles
-   and has its own `ExpressionScope`. The groups are a property of the graph, not of the plan, so they change no state and need no catalog entry.
-8. **Slices only between workers.** `KeySplitChooser` then balances workers, and `OperatorGroupChooser` and `Placement.operatorGroup` are needed only for stored queries.
+| workload | shards | slices |
+| --- | --- | --- |
+| mix 42864 | 16 | none |
+| `standard.sql` | 16 | none |
+| `standard.sql`, a key with 50% | 8, 16 | that key |
+
+## Strings
+
+The channels of a shard shared one string decoder, and now run on different threads and at different steps.
+
+| option | outcome |
+| --- | --- |
+| An encoder and a decoder per channel | Not built. It triples the dictionaries and maps of a mix. |
+| Blocks refer to a snapshot of the sender's dictionary, and each receiver maps the codes | Not built. It needs a map per sender, receiver and channel. |
+| One dictionary per column and task, read through snapshots | Chosen. A sender maps each row once, and only a new string takes a lock. |
+
+Strings that never repeat would all take that lock, and fill the caches of every shard. So a column whose dictionary filled with fewer than three rows per string uses the second option, without maps, for 16 times as many rows.
+The price of one dictionary is that arrays indexed by code have an element for every string of the task, also in a shard that sees a sixteenth of them.
+
+## The exchange
+
+The receiver no longer copies all rows into one layout. It sorts from the blocks, and then converts one word at a time into one scratch array, from which all orders gather.
+In profiles of mix 42864 on 4 shards, the exchange went from 14.4% of the graph's samples to 13.0%, of which about 3 points were vector loops that had not been compiled yet. **That is far less than I expected.**
+
+A harness with only the mix's exchanges (three channels, four orders, ten columns, and a consumer that evicts the cache) gave these ns per row, on the loaded machine, before the arrays were pooled:
+
+| shards, rows per step | send | sort and gather | unpack | total |
+| --- | --- | --- | --- | --- |
+| 4, 200,000 | 55 | 115 | 28 | 198 |
+| 16, 200,000 | 64 | 165 | 49 | 278 |
+| 16, 2,000,000 | 51 | 148 | 24 | 223 |
+| 4, 520,000, with 1,000,000 keys | 62 | 167 | 28 | 257 |
+| 2, 260,000, one channel and order | 27 | 31 | 5 | 64 |
+
+No loop has more than 17% of that. A row causes about 500 bytes of reads and writes that miss the L2 cache: a copy per channel, and an ordered copy per key set.
+
+- **A radix sort of the times lost:** two passes of 12 bits over 32-bit entries gave 210 and 202 in total, against 214 and 197 for the bucket sort. It was never committed.
+- **Untried:** sending runs of sequences instead of a word per row, about 12 ns. Partitioning by key range in the sender so that a receiver works within the L2 cache, about 80 ns, at the price of more tiles.
+
+Blocks live for up to three steps, so young collections copied them. Their arrays are now pooled. The main job on two threads then allocated about 85 bytes per event instead of 260, in one run each, but 6a77fe30 repaired the pool of result arrays in between.
+
+## Balance
+
+`standard.sql` on 16 shards: the busiest has 2.13 times the mean rows, but 1.52 times the mean time. The rows of a frequent key come in long runs, and cost about half.
+The fragments had 0.7 to 1.1 of a thread's share, and one was divided. In workers with 16 threads, at one checkpoint after the divisions, the highest were 0.85 for the main job and 0.97 for the mix.
+
+## Scaling
+
+d35b3f48 on 32 idle vCPUs of an AMD EPYC: one pinned worker, one broker in memory, `bench --preload`, with a profiler. One run each, second half. The three that finished equal the reference on a sample.
+
+| | threads | event time | events/s | events per CPU-second | collections |
+| --- | --- | --- | --- | --- | --- |
+| main job | 2 | 36 s | 1.75M | 810,000 | 0.7 s of 52 s |
+| main job | 16 | 140 s | about 2M; stopped at the timeout | | 5.6 s of 127 s |
+| mix 42864 | 2 | 18 s | 0.61M | 274,000 | 2.1 s of 74 s |
+| mix 42864 | 16 | 65 s | 2.82M | 188,000 | 7.8 s of 56 s |
+
+**The target of 85% was missed: 58% for the mix.** No work item was the limit.
+
+- The main job computed for a second and then idled for three, again and again, while no row was committed. That run's host also made its vCPUs wait for 31 s.
+- The mix filled its heap of 5.2 GB with 4 GB of live objects. A walk of the graphs of 16 shards found 140 MB in each, of which open panes and the exchange's buffers had a sixth each. With the account overdrawn, windows freed and
+  reallocated their buffers: 38% of 3 GB/s. 444b6606 gives a thread 512 MiB of heap instead of 128 where the memory allows, and shares the exchange's buffers within a task.
+- `OVER` took 2,230 ns per event against 1,280, and windows 710 against 730. The longer run has more history, so part of that is not scaling.
