@@ -102,6 +102,17 @@ No loop has more than 17% of that. A row causes about 500 bytes of reads and wri
 
 Blocks live for up to three steps, so young collections copied them. Their arrays are now pooled. The main job on two threads then allocated about 85 bytes per event instead of 260, in one run each, but 6a77fe30 repaired the pool of result arrays in between.
 
+## Rows per step
+
+Each step visits each of its keys once per operator, so a longer step costs less per row. `standard.sql` on 2 shards, three runs at the same time, in ns per event:
+
+| rows per shard and step | 125,000 | 250,000 | 500,000 |
+| --- | --- | --- | --- |
+| graph | 554 | 493 | 453 |
+
+The limit was 131,072 rows, below the 250,000 of a quarter second at 2M events/s on two shards. It is now 262,144 for a thread with 1 GiB of heap. I did not go further, because three such steps
+of a mix would take over 3 s, for which every `CREATE QUERY` during a backlog would wait.
+
 ## Balance
 
 `standard.sql` on 16 shards: the busiest has 2.13 times the mean rows, but 1.52 times the mean time. The rows of a frequent key come in long runs, and cost about half.

@@ -12,6 +12,7 @@ import java.util.function.LongSupplier;
 public final class RowBudget {
     private static final int HISTORY_STEPS = 8;
     private static final int MAX_GROWTH = 16;
+    private static final int MAX_INITIAL_ROWS = 4096;
 
     /** On a saturated network, a step that waits longer would delay commits by as much, and gain nothing. */
     private static final long MAX_WAIT_MILLIS = 3000;
@@ -33,7 +34,7 @@ public final class RowBudget {
     }
 
     public static int getInitialRows(TaskSettings settings) {
-        return Math.max(1, settings.maxStepRows() / 32);
+        return Math.clamp(settings.maxStepRows() / 32, 1, MAX_INITIAL_ROWS);
     }
 
     /** Records a step, which is {@code full} if the budget limited it, and returns the budget of the next one. */

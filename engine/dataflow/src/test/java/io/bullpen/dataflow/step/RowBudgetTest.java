@@ -11,7 +11,7 @@ class RowBudgetTest {
     private long waitMillis;
 
     @ParameterizedTest
-    @CsvSource({"1000, 131072", "10, 30000", "1, 4096"})
+    @CsvSource({"1000, 262144", "10, 30000", "1, 4096"})
     void fitsItsStepsToTheRateAtWhichTheyComplete(int rowsPerMilli, int expectedRows) {
         TaskSettings settings = TaskSettings.forHeap(1 << 30, Path.of("unused"));
         RowBudget budget = new RowBudget(settings, () -> waitMillis);
