@@ -20,9 +20,18 @@ Freezing visits every page and copies none: a median of 5 to 6 ms for 2 to 2.5 G
 took 40 to 58 ms. A checkpoint then had 1.006 times the appended bytes. **Above 4 GB per task, freezing exceeds 10 ms**; locations per range
 instead of per page would fix that. Taking a file's 4 MB from its pages stays on the task's thread, and took up to 5 to 18 ms.
 
-State on the heap still stops the thread: about 50 ms per task for 12 MB in mix 42864 at 300,000 events/s. Its profile is flat, with no method above 10%.
-Two ways to hide that were considered and not built. Checkpointing operators at different steps would give a checkpoint several positions, which
-every cut, suspension and recovery would have to know. Writing most of a delta in earlier steps gains at most half. Both would be deleted with the snapshots.
+Operators have since moved into pages, so a state file has only headers and locations, and all structures of a shard share its page files.
+
+## Upload volume
+
+`standard.sql` at 2M events/s uploaded 110 MB per checkpoint: 51 MB of chunks of frames, half of them already dead, 25 MB of their records, and 20 MB of flushed panes.
+
+| option | verdict |
+| --- | --- |
+| Zeros for the garbage in new pages | Chosen; Kafka's compression removes them. Blobs are not compressed yet. |
+| An interval that follows the superseded bytes | Chosen. Hot keys are in every checkpoint, so only a longer interval saves them. It lengthens a recovery. |
+| Four shards at a time | Chosen, so that a commit of results does not queue behind all uploads. |
+| zstd instead of lz4 | 10% fewer bytes. Not worth its time. |
 
 ## Cleaning
 
@@ -47,8 +56,8 @@ It must read the last checkpoint of **any** generation: a deposed leader that as
 
 The plan was that an operator names its pages before a step. It cannot: a rare key reads its old chunk whenever its next row arrives. So a
 missing page blocks the task while its file is fetched, and a background fetch removes the missing pages in order. In the first version that background
-stood still during the wait. But the first step reads the oldest chunk of every key, which can be in any file, so each wait now advances it. Blocking needs a blocking
-call, which `BlobStore` has and the log has not, so a restore from Kafka reads all pages first. So does a standby, whose start is no longer protected after its takeover.
+stood still during the wait. But the first step reads the oldest chunk of every key, which can be in any file, so each wait now advances it. The fetches run off the shard's thread, so this works from Kafka too.
+A standby reads all pages first. Its start stays protected for 90 s of event time, and a takeover within that time references those files instead of uploading them again.
 
 ## The URL is an option of each node
 
@@ -61,8 +70,13 @@ A recovery replays at the speed of the catch-up, so the clock already bounds its
 A checkpoint after each interval of event time would cost a fast backfill several times the 4% of today. It is due after two intervals, and
 never sooner than 2 s or the time in which the last one costs 4%.
 
+## Backup
+
+[`bullpen backup`](../docs/backup.md) is only a client. A root in the catalog would protect its files, but a crashed client would then keep them for good. It continues with the next checkpoint instead
+if a file has been deleted. `restore` writes the catalog last, in one transaction.
+
 ## Not built
 
-- `bullpen backup` and `restore` of a running cluster. The files need only a root in the catalog. The open question is what a restore may promise for result topics
-  and source offsets in another Kafka cluster.
-- Keeping files across a takeover, a rescale or a merge. Their pages are uploaded again, in the background.
+- Keeping files across a rescale or a merge. Their pages are uploaded again, in the background.
+- Fetching single pages. A missing page loads its whole file.
+- A restore onto a copy of the source topics, which has other offsets and IDs.

@@ -16,7 +16,7 @@ converted with the tests passing. It is a plan: [the architecture page](../docs/
 | task | one worker's part of one dataflow | messages, progress, commits |
 | work item | a group of operators on one shard's rows of one stage and step | scheduling on the worker's thread pool |
 | tile | up to 8,192 rows, adjacent by key and in event order within a key | execution |
-| page | a fixed-size block, [on the heap for now](state-store.md#where-pages-live), with the same bytes in storage | memory accounting, eviction and upload |
+| page | a fixed-size block, [in native memory](state-store.md#where-pages-live), with the same bytes in storage | memory accounting, eviction and upload |
 
 ## Boundaries
 

@@ -25,35 +25,23 @@ kinds of memory. Nanoseconds per run, best of four:
 With 16 MiB, which stays in the cache, one word took 8.3 ns from the flat array and the raw address, and 11 to 12.4 ns from the other three. Pages of 4, 16 and 256 KiB were
 within 20% of these for `byte[]`. So speed decides neither the kind of memory nor the page size. I had expected the array's bounds check to cost a second cache miss.
 
-The limit decided. The parallel collector cannot share one limit with native memory: a heap grows to `-Xmx` with garbage alone. A native
-pool needs a fixed split of `--worker-heap`, and that takes heap from every operator that has not moved yet. Pages on the heap draw on
-the one account, and `-Xmx` keeps its meaning.
+Pages were first `byte[]`, so that `-Xmx` bounded everything while most operators still had heap arrays. That cost 110 ms of young collection per GB of new pages, and pages
+reached only 56% of the heap. They are now addresses in one `mmap` reservation (`Memory`, `FrameAllocator`), which operators read and write in place.
 
-They cost collection time. With 5 GB of pages on three cores, a young collection took about 110 ms per GB of new pages, and full collections took 247 ms
-during the growth, then 96 and 43 ms. Frames are recycled, so only growth pays. And the old generation is 80% of the heap, so pages
-reach 56% of it, not the 80% that is the aim.
-
-No caller sees an array: a log copies bytes in and out. So **frames can become native in `StateStore` and `LogPage` alone**. Do that, with a fixed split, once
-windows and joins have moved. Copying also means that no page is ever pinned, so any call may evict, and a use after a free is impossible.
+The parallel collector cannot share one limit with native memory: a heap grows to `-Xmx` with garbage alone. So `--worker-heap` is split once, at start-up. The heap's
+floor is for plans and buffers, which do not shrink with the memory. A mix at 16 threads and 32 GiB has 4 GB of them in a heap of 5.2 GB and spends 14% of its time in collections, so
+**a sixth is too little for large plans**, until buffers are native too.
 
 64 KiB is the page size because the index of 100 GB then has 1.6M entries, and one write is efficient. A log's first frame starts at the size of its contents,
 because a mix has hundreds of short logs. A small account gets smaller pages, which also makes the simulation page all the time.
 
 ## Eviction and loading
 
-Logs are read oldest first, for which least-recently-used is the worst order. The store evicts the newest page of the log with the most
-resident pages. Transfers are `FutureTask`s on the worker's disk thread. The owner runs one itself if it needs the result first, so
-the simulation has the same code and cannot deadlock.
+One `PageCache` per worker chooses the pages, so a cold query gives way to a hot one in any shard. Transfers run on disk threads. The owner runs one itself if it needs the result first, so
+the simulation has the same code and cannot deadlock. A batch requests all of its missing records at once.
 
-A sliding log of 320-byte chunks, read in random order within each step of 2.6 MB; the file was in the page cache:
-
-| state | memory | ns per chunk, appended and read | longest step |
-| --- | --- | --- | --- |
-| 2.5 GB | 4 GB | 163 | 2.4 ms |
-| 2 GB | 0.5 GB, with prefetching | 127 | 2.4 ms |
-| 2 GB | 0.5 GB, without | 717 | 10.4 ms |
-
-Paging is faster than memory here because the disk thread has just put the page in the cache. A real disk has not been measured.
+A disk is probed before the memory is full. A failed one used to be found only by the first eviction, which left no time to suspend a query; that made
+`MemoryLimitTest` depend on the order of events (K28a).
 
 ## Waiting rows
 
@@ -76,27 +64,7 @@ With 60 s at 500,000 events/s, the delay stayed within 1.3 s of the lateness on 
 peaked at 24 s and was normal 37 s later. Waiting rows are in no checkpoint, so the 60 s are still read again.
 With a heap of 400 MB at 250,000 events/s, 300 MB of them were on disk, the delay was the same, and a sample after a kill equalled the reference.
 
-## Long frames on processes
-
-One run each of one-hour VWAPs over 40,000 symbols. The delay includes 0.2 s of lateness and the heartbeat.
-
-| run | state | paging began | highest delay | after a kill |
-| --- | --- | --- | --- | --- |
-| 6 queries, 300,000 events/s, 10 GB, Kafka; a worker is added | 3.2 GB | never; at 2c594c4d after 75 s, falling to 52,000 events/s | 1.4 s, also while the new tasks uploaded 2.2 GB in 4.5 s | 10.9 s |
-| 4 queries, 300,000 events/s, 2 GB, Kafka | 1.7 GB | at 0.86 GB | 1.4 s, with 0.75 GB on disk | 16.4 s |
-| the same on SeaweedFS | 1.7 GB | at 0.80 GB | 1.2 s | 15.6 s |
-| 10 queries, 600,000 events/s, 15 GB, a directory in memory | 10.5 GB | at 8.2 GB | 1.5 s | 21.4 s |
-
-The highest delay omits the first 10 s. A sample of the second and third run equals the reference. In the last three, the only worker is killed, so about 6 s are the restart of its process, and most
-of the rest is the replay on cold code. At this size, fetching on demand gains nothing measurable over reading from a local broker.
-
-The last run had one full collection, of 683 ms, during the restore, and young ones of up to 259 ms. That is the price of frames on the heap.
-Each task still stopped for 200 to 450 ms per checkpoint, to serialize the rings of the keys.
-
-**Millions of keys are not solved.** `large-state` has no long frames, so nothing of it is in pages: it still evicts keys from 25% of the heap, falls to 120,000 events/s,
-and stops for 1.6 s for one operator's snapshot.
-
-## Mutable records: measured, not built
+## Mutable records
 
 Rings, window groups and key tables change in place. `LayoutComparison` (added in 528d812e, removed by "Remove the prototype of record layouts") models one task of eight with 625,000 records
 of 256 bytes, 62,500 events per step in the order of key IDs, and a checkpoint every 20 steps. Per event:
@@ -120,10 +88,30 @@ In the hybrid log, a record changes in place above the last checkpoint, and othe
 - At four times the memory, the reads dominate: 0.18 per event, each a synchronous system call here. They must be issued per tile, before the operator runs.
   The aim of half the rate in memory allows about 2,000 ns per event of a mix, so about eight such tables. One record per key for all operators is what makes that enough.
 
+`RecordTable` is that hybrid log. In the same model, on one core, with the file in the kernel's page cache; a real disk has not been measured:
+
+| memory, in units of the state | Zipf: ns per event | uniform |
+| --- | --- | --- |
+| a flat array | 6 | |
+| all | 41 to 70, and 69 uploaded bytes | 88, and 122 bytes |
+| 1.25 | 86 | |
+| 0.25 | 311 | 823 |
+
+With 5,000 keys that are all hot, a record costs 13 ns against 4 ns in an array. With Zipf keys the table takes 1.67 times its live bytes.
+
+## On processes
+
+One run each of `/work/shared/stress`, on four cores. The delay includes 0.2 s of lateness and the heartbeat.
+
+| case | at 2c594c4d | now |
+| --- | --- | --- |
+| `large-state`, 5M keys, 6 GB | paged from 1.5 GB, 120,000 events/s, delay 30 s; 74 s after a kill | 1.8 GB without paging, all 200,000 events/s, at most 1.3 s; 47 s after a kill |
+| `long-hop` | no output once the first pane expires | at most 1.04 s, with 360 MB of state |
+
+The delay after a kill is the checkpoint interval of 30 s, the restart of the only worker, and the replay on cold code.
+
 ## Next
 
-1. Add `overwriteBytes` above the frozen address to `StateLog`, and a record table on it: addresses by key ID, cleaning of the oldest page, and a
-   batched load of a tile's records. A restore rebuilds the addresses from a delta of them, or by scanning the log.
-2. Move rings, window groups, join rows and `keyed` onto it. Closed panes and join rows are immutable, and fit a plain log today.
-3. Delete `ColdKeys`, `ColdPage`, `ColdKeyIndex`, most of `GraphMemory`, the snapshot chains and `KeyList`. `PageStore` keeps only output; it already shares the `SpillFile`.
-4. Make frames native. One store per shard then removes the copying of logs in a rescale.
+1. A checkpoint of 2.5M keys per shard still pauses it for 74 to 337 ms, where the aim is 10 ms. It rewrites the whole journal of addresses now and then, appends the new keys, and flushes the open panes. Do each in slices before the cut.
+2. Move the buffers of exchanges and results to pages, so that the heap can be small (K32).
+3. A rescale maps the keys once per operator; once per key table would do. `StringInterner.cachedCodes` has the size of the worker's dictionary in every shard.

@@ -4,6 +4,8 @@
 - Test: expected failure `MemoryLimitTest.suspendsQueriesWithoutARestartIfABurstFillsTheMemory`
 - Found by: `MemoryLimitTest.suspendsTheLargestQueriesWhenOnlyTheirSumExceedsTheLimit`, with other timing
 
+That test no longer depends on the order of events: a worker now probes its disk before its memory is full, so the suspension comes first. The larger burst remains. What follows predates native pages.
+
 That test's scenario restarted once in 3 of 24 runs with different seeds and burst times, so a change of timing can fail it. Each time, `PageStore.addColdPage` had no disk, and the account was
 overdrawn by 56% to 104% before the suspension had freed anything. The page was output twice, and evicted keys once. After the restart one query was suspended, as in the other runs.
 With the larger burst of the expected failure, the small query recovers and the output equals the reference.

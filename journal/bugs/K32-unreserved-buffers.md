@@ -22,3 +22,6 @@ Each test of `KeyCacheTest` fails without its part of the change: one if the acc
 
 `failsOnlyTheQueryThatExhaustsTheHeap` failed once in CI, at f34c1463: one of its two workers had exited, probably for an `OutOfMemoryError` outside the query's task. `verify` still accepted the other queries' output, but the test took 637 s.
 The nodes' logs were deleted, so neither is explained, and no fix was tried. The test keeps its assertions, and is an intermittent expected failure only for a worker's exit.
+
+Since state and key tables are in native pages, the figures above overstate the heap; the two stress tests were not repeated. With work items on other threads, a status sample could see the freed reserve while the greedy operator was still
+running. It stopped the task without naming a query, in every generation. A sample now checks the heap only between steps. Two work items of one shard can still race in that way.

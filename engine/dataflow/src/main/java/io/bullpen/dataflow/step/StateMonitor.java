@@ -47,6 +47,10 @@ public final class StateMonitor {
         dueMillis = startMillis + Math.min(INTERVAL_TO_COST_RATIO * costMillis, MAX_INTERVAL_MILLIS);
     }
 
+    void checkHeap() {
+        pages.getReservation().checkHeap();
+    }
+
     /** Measures {@code graph} at once, and returns the IDs of the queries that fail if it keeps exhausting the memory. */
     List<Integer> listLargestQueries(TaskGraph graph, Catalog catalog) {
         return QueryDiagnostics.inspectGraph(graph, catalog, settings)
@@ -55,7 +59,6 @@ public final class StateMonitor {
 
     /** Returns a thread's share of the state that the worker can hold. */
     public long measureLimitBytes() {
-
         long diskBytes = pages.measureDiskShareBytes() / DISK_BYTES_PER_STATE_BYTE;
         return Math.min(settings.maxStateBytes(), settings.getMaxResidentBytes() + diskBytes);
     }

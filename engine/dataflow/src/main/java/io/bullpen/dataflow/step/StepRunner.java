@@ -110,6 +110,10 @@ public final class StepRunner {
 
     public void measureState(StateMonitor monitor) {
         graphs.findGraph().ifPresent(graph -> monitor.measureIfDue(graph, catalog));
+        // A running operator that has exhausted the heap is about to fail, and its failure names its query.
+        if (pendingSteps.isEmpty()) {
+            monitor.checkHeap();
+        }
     }
 
     /** Takes the input of the stage after the one that this shard has last run in {@code step}, by sending shard. */

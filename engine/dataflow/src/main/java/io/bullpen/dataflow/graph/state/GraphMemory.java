@@ -43,8 +43,9 @@ public final class GraphMemory {
 
     /** Sets the memory of the stateless operators and the exchanges. */
     public void reserveBuffers(long byteCount) {
-        addHeapBytes(byteCount - bufferBytes.getAndSet(byteCount));
-        reservation.checkHeap();
+        long addedBytes = byteCount - bufferBytes.getAndSet(byteCount);
+        reservedBytes.addAndGet(addedBytes);
+        reservation.addBytes(addedBytes);
     }
 
     /** Releases the reservation, because another graph takes over. */
