@@ -29,8 +29,8 @@ Pages were first `byte[]`, so that `-Xmx` bounded everything while most operator
 reached only 56% of the heap. They are now addresses in one `mmap` reservation (`Memory`, `FrameAllocator`), which operators read and write in place.
 
 The parallel collector cannot share one limit with native memory: a heap grows to `-Xmx` with garbage alone. So `--worker-heap` is split once, at start-up. The heap's
-floor is for plans and buffers, which do not shrink with the memory. A mix at 16 threads and 32 GiB has 4 GB of them in a heap of 5.2 GB and spends 14% of its time in collections, so
-**a sixth is too little for large plans**, until buffers are native too.
+floor is for plans and buffers, which do not shrink with the memory. A mix at 16 threads and 32 GiB had 4 GB of them in a heap of 5.2 GB, and spent 14% of its time in collections. So the heap
+takes up to a third, and pages reach five sixths only from 9 GiB plus 3 GiB per thread on.
 
 64 KiB is the page size because the index of 100 GB then has 1.6M entries, and one write is efficient. A log's first frame starts at the size of its contents,
 because a mix has hundreds of short logs. A small account gets smaller pages, which also makes the simulation page all the time.
