@@ -32,7 +32,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link TaskGraph} that runs the engine's operators. */
@@ -305,12 +304,20 @@ public final class OperatorGraph implements TaskGraph {
     }
 
     private StageOutput uniteOutputs(List<StageOutput> outputs) {
+        // Most receivers of a large cluster get nothing from most fragments.
+        StageMessage[] messages = new StageMessage[parts.context().location().taskCount()];
+        List<StageMessage> sent = new ArrayList<>();
+        for (int receiver = 0; receiver < messages.length; receiver++) {
+            sent.clear();
+            for (StageOutput output : outputs) {
+                if (!output.messages().get(receiver).isEmpty()) {
+                    sent.add(output.messages().get(receiver));
+                }
+            }
+            messages[receiver] = StageMessages.uniteMessages(sent);
+        }
         return new StageOutput(
-                IntStream.range(0, parts.context().location().taskCount())
-                        .mapToObj(receiver -> StageMessages.uniteMessages(outputs.stream()
-                                .map(output -> output.messages().get(receiver))
-                                .toList()))
-                        .toList(),
+                List.of(messages),
                 outputs.stream().flatMap(output -> output.chunks().stream()).toList(),
                 outputs.stream().mapToLong(StageOutput::computedRowCount).sum(),
                 outputs.stream().mapToLong(StageOutput::busyNanos).sum());

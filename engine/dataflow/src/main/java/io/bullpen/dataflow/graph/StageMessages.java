@@ -26,6 +26,9 @@ final class StageMessages {
         Int2ObjectMap<List<StageChannel.Frame>> framesByChannel = new Int2ObjectOpenHashMap<>();
         for (int sender = 0; sender < messages.size(); sender++) {
             StageMessage message = messages.get(sender);
+            if (message.isEmpty()) {
+                continue;
+            }
             ByteReader bytes = new ByteReader(message.bytes());
             while (bytes.getRemaining() > StageChannel.Frame.PADDING_BYTES) {
                 framesByChannel
@@ -41,10 +44,8 @@ final class StageMessages {
         return framesByChannel;
     }
 
-    /** Returns one message with the frames that several fragments have for one receiver. */
-    static StageMessage uniteMessages(List<StageMessage> messages) {
-        List<StageMessage> parts =
-                messages.stream().filter(message -> !message.isEmpty()).toList();
+    /** Returns one message with the frames that several fragments have for one receiver. None of {@code parts} is empty. */
+    static StageMessage uniteMessages(List<StageMessage> parts) {
         if (parts.size() <= 1) {
             return parts.isEmpty() ? StageMessage.EMPTY : parts.getFirst();
         }
