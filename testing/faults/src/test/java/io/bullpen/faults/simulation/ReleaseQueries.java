@@ -12,6 +12,7 @@ record ReleaseQueries(ReleaseRecorder recorder, String table, String prefix) {
             List.of("ROWS 3", "ROWS 150", "ROWS UNBOUNDED", "RANGE INTERVAL '2' SECOND", "RANGE UNBOUNDED");
     private static final String TUMBLE = "TUMBLE(TABLE %s, DESCRIPTOR(ts), INTERVAL '7' SECOND, INTERVAL '2' SECOND)";
     private static final String HOP = "HOP(TABLE %s, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '6' SECOND)";
+    private static final String LONG_HOP = "HOP(TABLE %s, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '30' SECOND)";
     private static final String CUMULATE =
             "CUMULATE(TABLE %s, DESCRIPTOR(ts), INTERVAL '3' SECOND, INTERVAL '90' SECOND)";
     private static final String TOTALS = "COUNT(*), SUM(small), MAX(price), FIRST_VALUE(big)";
@@ -74,6 +75,51 @@ record ReleaseQueries(ReleaseRecorder recorder, String table, String prefix) {
                         formatWindow(String.join(", ", listAggregates(column)), "TRUE", keys, window));
             }
         }
+    }
+
+    /** The aggregates that release 0.1.0 lacks, of every type, in every kind of window. */
+    void createStatistics(String keys, String strategy) {
+        for (String column : ARGUMENTS) {
+            String calls =
+                    "PERCENTILE_DISC(0.9) WITHIN GROUP (ORDER BY %1$s), ARG_MIN(%1$s, small), ARG_MAX(big, %1$s)";
+            if (NUMERIC_COLUMNS.contains(column)) {
+                calls += ", MEDIAN(%1$s), CORR(%1$s, small)";
+            }
+            List<String> windows = List.of(TUMBLE, HOP, LONG_HOP, CUMULATE);
+            for (int index = 0; index < windows.size(); index++) {
+                createQuery(
+                        String.join("_", "statistics_" + index, column, keys),
+                        strategy,
+                        formatWindow(calls.formatted(column), "TRUE", keys, windows.get(index)));
+            }
+        }
+    }
+
+    /** Sessions, filled windows and top rows, with values of every type. The rare keys have gaps. */
+    void createKeyedWindows() {
+        String keys = "name, flag";
+        String session = "SESSION(TABLE %s PARTITION BY (name, flag), DESCRIPTOR(ts), INTERVAL '1' SECOND)";
+        String filled = "TUMBLE(TABLE %s, DESCRIPTOR(ts), INTERVAL '1' SECOND, GAP_FILL => INTERVAL '3' SECOND)";
+        for (String column : ARGUMENTS) {
+            String calls = String.join(", ", listAggregates(column))
+                    + ", PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY %s)".formatted(column);
+            createQuery("session_" + column, "auto", formatWindow(calls, "TRUE", keys, session));
+            createQuery(
+                    "filled_" + column,
+                    "auto",
+                    formatWindow("COUNT(*), LOCF(LAST_VALUE(%s))".formatted(column), "small > 40", keys, filled));
+            for (String window : List.of(TUMBLE, HOP, CUMULATE)) {
+                createQuery(
+                        String.join("_", "top", window.substring(0, window.indexOf('(')), column),
+                        "auto",
+                        formatTopRows(column, window));
+            }
+        }
+        createQuery(
+                "session_frame",
+                "auto",
+                formatFrame(
+                        FRAME_TOTALS, "TRUE", keys + ", SESSION(ts, INTERVAL '1' SECOND)", "ROWS UNBOUNDED PRECEDING"));
     }
 
     /** A frame and a window for keys of every type, and for compound, computed and absent keys. */
@@ -227,6 +273,13 @@ record ReleaseQueries(ReleaseRecorder recorder, String table, String prefix) {
     private String formatWindow(String calls, String filter, String keys, String window) {
         return "SELECT %1$s window_end, %2$s FROM %3$s%4$s GROUP BY %1$s window_start, window_end"
                 .formatted(keys.isEmpty() ? "" : keys + ",", calls, window.formatted(table), formatFilter(filter));
+    }
+
+    private String formatTopRows(String column, String window) {
+        return """
+                SELECT name, window_end, ts, note, wide, %1$s AS sorted,
+                  ROW_NUMBER() OVER (PARTITION BY name, window_start, window_end ORDER BY %1$s DESC, small) AS rank
+                FROM %2$s QUALIFY rank <= 3""".formatted(column, window.formatted(table));
     }
 
     private static String formatFilter(String filter) {

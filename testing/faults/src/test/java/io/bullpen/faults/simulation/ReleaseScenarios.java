@@ -37,6 +37,8 @@ final class ReleaseScenarios {
                 () -> startJoins().recordFixture(4000),
                 "archive",
                 ReleaseScenarios::recordArchive,
+                "window-kinds",
+                ReleaseScenarios::recordWindowKinds,
                 "complete-merge",
                 () -> recordLifecycle(/* mergePending= */ false),
                 "pending-merge",
@@ -60,6 +62,16 @@ final class ReleaseScenarios {
         queries.createWindows("venue", "two-phase");
         queries.createWindows("flag", "single");
         recorder.takeCatalogSnapshot(/* deleteHistory= */ true);
+        recorder.runFeed(9500);
+        return recorder.recordFixture(4000);
+    }
+
+    private static ReleaseFixture recordWindowKinds() {
+        ReleaseRecorder recorder = new ReleaseRecorder(3, 60);
+        ReleaseQueries queries = createEvents(recorder);
+        queries.createStatistics("name", "key");
+        queries.createStatistics("venue", "two-phase");
+        queries.createKeyedWindows();
         recorder.runFeed(9500);
         return recorder.recordFixture(4000);
     }

@@ -86,6 +86,8 @@ class UpgradeTest extends ClusterFixture implements ClusterInternals {
         "2c594c4d/joins, 4, true",
         "2c594c4d/archive, 3, false",
         "2c594c4d/archive, 1, true",
+        "2c594c4d/window-kinds, 3, false",
+        "2c594c4d/window-kinds, 2, true",
         "2c594c4d/complete-merge, 3, false",
         "2c594c4d/pending-merge, 2, true"
     })
