@@ -30,7 +30,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Runs a scenario on several graphs with random steps, checkpoints, and restores onto other task counts. Half of the tasks have so little memory that they evict their state. */
+/**
+ * Runs a scenario on several graphs with random steps, checkpoints, and restores onto other task counts. Half of the tasks have so
+ * little memory that they evict their state. Some runs have two replicas of each task, and take each remote message and each step's
+ * output from either.
+ */
 final class GraphDriver {
     /** Lets a task receive both shared and encoded rows in one step. */
     private static final int TASKS_PER_WORKER = 3;
@@ -42,6 +46,8 @@ final class GraphDriver {
     private final CollectedOutput output = new CollectedOutput();
     private final List<Runnable> waitingItems = new ArrayList<>();
     private final WorkQueue queue = WorkQueue.ofExecutor(waitingItems::add);
+    private final int replicaCount;
+    /** All tasks of the first replica, and then those of the second. */
     private List<DrivenTask> tasks = List.of();
 
     private final class DrivenTask {
@@ -61,6 +67,7 @@ final class GraphDriver {
         this.scenario = scenario;
         this.random = random;
         memoryRandom = new Random(scenario.getEndNanos());
+        replicaCount = memoryRandom.nextInt(3) == 0 ? 2 : 1;
     }
 
     CollectedOutput runScenario() {
@@ -88,7 +95,7 @@ final class GraphDriver {
             if (checkpoint && random.nextInt(4) == 0) {
                 startTasks(endNanos);
             } else if (planChange) {
-                PhysicalPlan plan = scenario.buildPlan(endNanos, tasks.size());
+                PhysicalPlan plan = scenario.buildPlan(endNanos, getTaskCount());
                 tasks.forEach(task -> task.graph = task.graph.switchPlan(plan, scenario.getReferenceRows()));
             }
             start = end;
@@ -120,24 +127,25 @@ final class GraphDriver {
 
     /** Replaces the tasks by a random number of new ones, which restore the last checkpoint. */
     private void startTasks(long timeNanos) {
-        List<DrivenTask> started = Stream.generate(DrivenTask::new)
-                .limit(random.nextInt(1, random.nextBoolean() ? 4 : 9))
-                .toList();
-        PhysicalPlan plan = scenario.buildPlan(timeNanos, started.size());
+        int taskCount = random.nextInt(1, random.nextBoolean() ? 4 : 9);
+        List<DrivenTask> started = Stream.generate(DrivenTask::new).limit((long) replicaCount * taskCount).toList();
+        PhysicalPlan plan = scenario.buildPlan(timeNanos, taskCount);
         Map<Integer, ExchangeResources> resourcesByWorker = new HashMap<>();
         for (int index = 0; index < started.size(); index++) {
-            int worker = index / TASKS_PER_WORKER;
-            var location = new TaskLocation(index, started.size(), task -> task / TASKS_PER_WORKER == worker);
+            int worker = index % taskCount / TASKS_PER_WORKER;
+            var location = new TaskLocation(index % taskCount, taskCount, task -> task / TASKS_PER_WORKER == worker);
             var context = new GraphContext(
                     location,
                     started.get(index).pages,
-                    resourcesByWorker.computeIfAbsent(worker, _ -> new ExchangeResources()),
+                    resourcesByWorker.computeIfAbsent(index / taskCount * taskCount + worker, _ -> new ExchangeResources()),
                     queue,
                     queue,
                     () -> 0);
             TaskGraph graph = OperatorGraph.create(plan, scenario.getReferenceRows(), context);
             DrivenTask reader = started.get(index);
-            tasks.forEach(earlier -> graph.restoreState(readFiles(earlier, reader)));
+            for (int earlier = 0; earlier < getTaskCount(); earlier++) {
+                graph.restoreState(readFiles(tasks.get(drawReplica(earlier)), reader));
+            }
             reader.graph = graph;
         }
         tasks.forEach(task -> task.pages.close());
@@ -157,11 +165,24 @@ final class GraphDriver {
             }
             for (Step step : steps) {
                 outputsByStep.put(step, awaitResult(outputs.removeFirst()));
-                outputsByStep
-                        .get(step)
-                        .forEach(stageOutput -> stageOutput.takeChunks().forEach(output::addChunk));
+                collectOutput(outputsByStep.get(step));
             }
         }
+    }
+
+    private void collectOutput(List<TaskGraph.StageOutput> outputs) {
+        for (int task = 0; task < getTaskCount(); task++) {
+            outputs.get(drawReplica(task)).takeChunks().forEach(output::addChunk);
+        }
+    }
+
+    private int getTaskCount() {
+        return tasks.size() / replicaCount;
+    }
+
+    /** Returns the index in {@link #tasks} of a random replica of {@code task}. */
+    private int drawReplica(int task) {
+        return memoryRandom.nextInt(replicaCount) * getTaskCount() + task;
     }
 
     /** Runs work items in a random order until {@code future} is done. */
@@ -187,7 +208,7 @@ final class GraphDriver {
         List<BoxedSource> sources = tasks.get(taskIndex).sources;
         for (EventRow row : released) {
             int keyGroup = KeyGroups.getFirst(row.partition(), GraphWorkload.PARTITION_COUNT);
-            if (KeyGroups.getOwner(keyGroup, tasks.size()) == taskIndex) {
+            if (KeyGroups.getOwner(keyGroup, getTaskCount()) == taskIndex % getTaskCount()) {
                 sources.get(workload.getStreamIndex(row.offset())).addRow(row);
             }
         }
@@ -196,15 +217,19 @@ final class GraphDriver {
 
     private List<CompletableFuture<TaskGraph.StageOutput>> startStage(
             int stage, Step step, List<TaskGraph.StageOutput> sent) {
+        int taskCount = getTaskCount();
+        // A message is consumed once, so the replicas of a receiver either keep or swap those of a sender.
+        int[] swaps = memoryRandom.ints((long) taskCount * taskCount, 0, replicaCount).toArray();
         return IntStream.range(0, tasks.size())
-                .mapToObj(index -> tasks.get(index)
-                        .graph
-                        .startStage(
-                                stage,
-                                step,
-                                sent.stream()
-                                        .map(sender -> sender.messages().get(index))
-                                        .toList()))
+                .mapToObj(index -> {
+                    int receiver = index % taskCount;
+                    var messages = IntStream.range(0, taskCount).mapToObj(sender -> {
+                        boolean isLocal = sender / TASKS_PER_WORKER == receiver / TASKS_PER_WORKER;
+                        int replica = (index / taskCount) ^ (isLocal ? 0 : swaps[sender * taskCount + receiver]);
+                        return sent.get(replica * taskCount + sender).messages().get(receiver);
+                    });
+                    return tasks.get(index).graph.startStage(stage, step, messages.toList());
+                })
                 .toList();
     }
 
@@ -227,7 +252,7 @@ final class GraphDriver {
 
     /** The pages are fetched when they are first read. Until then, checkpoints name the restored file. */
     private StoredState readFiles(DrivenTask writer, DrivenTask reader) {
-        StoredState state = new StoredState(reader.pages.getStateStore(), tasks.indexOf(writer), tasks.size());
+        StoredState state = new StoredState(reader.pages.getStateStore(), tasks.indexOf(writer) % getTaskCount(), getTaskCount());
         state.addFile(PageList.of(writer.stateFile)).getPageFiles().forEach((number, file) -> {
             file.retire();
             file.setSource(() -> writer.pageFiles.get(number));
