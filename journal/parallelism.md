@@ -29,6 +29,8 @@ Mistakes of the first version:
 - A load that was measured just before queries were dropped was divided by the new, lower estimate, and stored as a peak for a month. A changed estimate now restarts the warm-up.
 - Doubling the running tasks changed nothing if they were already half of the demand, beside a standby.
 - One window of 5 s was enough for the backlog rule, so a burst, a recovery or the end of a pause could restart a dataflow that was about to catch up. I found that by reading.
+- Half of the demand was taken from the start. On separate machines, the main job then ran on one of two workers, fell behind, and restarted after 8 s to get the standby's threads, with a peak of 21 s.
+  A mix used 16 of 32 threads and kept 15 busy. The assumed load is now reserved until a minute of records has shown a light one. The price is that such a cluster has no standby under a heavy load.
 
 ## Groups
 

@@ -39,6 +39,9 @@ machines scatter. The same fault test, with all ten JVMs and a build on three co
 **Also wrong:** a takeover required the standby to report that it was current, which it learns from the active sequencer. A slow sequencer could so prevent its own replacement. It is now enough that the standby has computed
 what the active copy reports as committed.
 
+**Wrong on a real network:** a copy's own checkpoints and commits added 184 and 241 ms to its links, and caused two takeovers in a minute that helped nothing. No round trip shows whose queue it is,
+so the first takeover remains, and `LinkBackoff` makes each further one wait for a link that stays slow.
+
 ## Results
 
 One of four workers is stopped for 270 ms of every 300, with `standard.sql`. The output of these runs was not compared with the reference; that of the fault test below was.

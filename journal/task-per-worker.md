@@ -45,3 +45,17 @@ Committing at once would have been worse for the slowest query, whose rows would
 their own only after half a step interval, and such a commit does not restart the interval.
 
 The rounds are as many as the plan's stages. Skipping the empty bundles of tasks without source partitions would save nothing: they are sent when the step is announced, and the next stage needs those tasks anyway.
+
+## One writer's commits
+
+A broker serves one connection's requests in order, and the writers of all threads used to have a connection each. So a large transaction now uses up to eight connections per broker.
+
+A result waits for the commit in flight and then for its own. A commit is a chain of replicated writes: the addition of partitions, at least two rounds of batches, and the end. None of these overlaps is built:
+
+| overlap of transaction N+1 with N | hides | obstacle |
+| --- | --- | --- |
+| Begin it when N's batches are acknowledged, and end it after N | one write of four or five | It needs a third transactional ID, and two attempts in a sink that can abandon one. |
+| Compress it and add its partitions during N's batches | one more | Its rows are then fixed earlier, so the next ones wait longer. |
+| Send its batches during N's | the whole wait | Two producers have no common order. N+1 would have to compare its offsets with N's, and abort and repeat if a retry of N came later. |
+
+Only the last can halve the latency, and only while the brokers have capacity to spare. In the runs on separate machines they had none: a single record took a median of 0.5 to 0.76 s.

@@ -128,7 +128,9 @@ final class GraphDriver {
     /** Replaces the tasks by a random number of new ones, which restore the last checkpoint. */
     private void startTasks(long timeNanos) {
         int taskCount = random.nextInt(1, random.nextBoolean() ? 4 : 9);
-        List<DrivenTask> started = Stream.generate(DrivenTask::new).limit((long) replicaCount * taskCount).toList();
+        List<DrivenTask> started = Stream.generate(DrivenTask::new)
+                .limit((long) replicaCount * taskCount)
+                .toList();
         PhysicalPlan plan = scenario.buildPlan(timeNanos, taskCount);
         Map<Integer, ExchangeResources> resourcesByWorker = new HashMap<>();
         for (int index = 0; index < started.size(); index++) {
@@ -137,7 +139,8 @@ final class GraphDriver {
             var context = new GraphContext(
                     location,
                     started.get(index).pages,
-                    resourcesByWorker.computeIfAbsent(index / taskCount * taskCount + worker, _ -> new ExchangeResources()),
+                    resourcesByWorker.computeIfAbsent(
+                            index / taskCount * taskCount + worker, _ -> new ExchangeResources()),
                     queue,
                     queue,
                     () -> 0);
@@ -219,7 +222,8 @@ final class GraphDriver {
             int stage, Step step, List<TaskGraph.StageOutput> sent) {
         int taskCount = getTaskCount();
         // A message is consumed once, so the replicas of a receiver either keep or swap those of a sender.
-        int[] swaps = memoryRandom.ints((long) taskCount * taskCount, 0, replicaCount).toArray();
+        int[] swaps =
+                memoryRandom.ints((long) taskCount * taskCount, 0, replicaCount).toArray();
         return IntStream.range(0, tasks.size())
                 .mapToObj(index -> {
                     int receiver = index % taskCount;
@@ -252,7 +256,8 @@ final class GraphDriver {
 
     /** The pages are fetched when they are first read. Until then, checkpoints name the restored file. */
     private StoredState readFiles(DrivenTask writer, DrivenTask reader) {
-        StoredState state = new StoredState(reader.pages.getStateStore(), tasks.indexOf(writer) % getTaskCount(), getTaskCount());
+        StoredState state =
+                new StoredState(reader.pages.getStateStore(), tasks.indexOf(writer) % getTaskCount(), getTaskCount());
         state.addFile(PageList.of(writer.stateFile)).getPageFiles().forEach((number, file) -> {
             file.retire();
             file.setSource(() -> writer.pageFiles.get(number));

@@ -23,6 +23,9 @@ final class DemandEstimator {
     /** Covers shorter bursts than two windows, replays, uneven tasks, and the threads that are no tasks. */
     private static final int CPU_HEADROOM = 4;
 
+    /** The headroom that a new dataflow does not give up for a standby, because its code is cold and its cost a guess. */
+    private static final double START_CPU_HEADROOM = 2.5;
+
     /** On a smaller worker, the network, the compiler and the collector take turns with the tasks, which are that much slower. */
     private static final double FULL_SPEED_THREAD_COUNT = 4;
 
@@ -78,8 +81,7 @@ final class DemandEstimator {
 
     /** Returns the demand of a dataflow without measurements. Its first hours may be quiet, so a high rate is assumed. */
     TaskDemand createInitial(int taskCount) {
-        return new TaskDemand(
-                taskCount, taskCount, (long) StreamStatistics.ASSUMED_EVENTS_PER_SECOND, clock.getEpochMillis());
+        return new TaskDemand(taskCount, 0, (long) StreamStatistics.ASSUMED_EVENTS_PER_SECOND, clock.getEpochMillis());
     }
 
     /** Sets the demand of state that no sample includes, because it is saved. */
@@ -142,8 +144,9 @@ final class DemandEstimator {
                 slowdown * Math.min(agedPeakRate, StreamStatistics.ASSUMED_EVENTS_PER_SECOND));
         int taskCount =
                 chooseTaskCount(started ? current.taskCount() : 0, peakRate * eventNanos / 1e9, workerThreads.getSum());
-        boolean isLight = current.minTaskCount() == 0 || lightWindowCount >= MIN_LIGHT_WINDOW_COUNT;
-        int reservedCount = isLight ? 0 : roundUpToPowerOfTwo(CPU_HEADROOM * peakRate * eventNanos / 1e9);
+        int reservedCount =
+                started ? current.minTaskCount() : (int) Math.ceil(START_CPU_HEADROOM * peakRate * eventNanos / 1e9);
+        reservedCount = lightWindowCount >= MIN_LIGHT_WINDOW_COUNT ? 0 : reservedCount;
         return newPeak
                 ? new TaskDemand(taskCount, reservedCount, (long) measuredRate, epochMillis)
                 : new TaskDemand(taskCount, reservedCount, current.peakRate(), current.peakEpochMillis());
@@ -201,10 +204,6 @@ final class DemandEstimator {
     }
 
     private static int roundUp(double load) {
-        return Math.max(MIN_TASK_COUNT, roundUpToPowerOfTwo(load));
-    }
-
-    private static int roundUpToPowerOfTwo(double load) {
-        return Integer.highestOneBit(2 * Math.clamp((long) Math.ceil(load), 1, Short.MAX_VALUE) - 1);
+        return Integer.highestOneBit(2 * Math.clamp((long) Math.ceil(load), MIN_TASK_COUNT, Short.MAX_VALUE) - 1);
     }
 }

@@ -61,11 +61,11 @@ class DemandEstimatorTest {
     @Test
     void reservesTheThreadsForTheAssumedLoadUntilALightOneHasBeenMeasured() {
         runFor(Duration.ofMinutes(5));
-        assertThat(demand.minTaskCount()).isEqualTo(8);
+        assertThat(demand.minTaskCount()).isEqualTo(4);
 
         rate = 100_000;
         runFor(Duration.ofSeconds(50));
-        assertThat(demand.minTaskCount()).isEqualTo(8);
+        assertThat(demand.minTaskCount()).isEqualTo(4);
 
         runFor(Duration.ofSeconds(20));
         assertThat(demand.minTaskCount()).isZero();
