@@ -21,13 +21,17 @@ public record ResourceEstimate(double eventsPerSecond, Figures low, Figures high
     /** Bounds that differ by less than this factor are given as one figure. */
     private static final double MIN_RANGE_RATIO = 1.5;
 
+    private static final double MIN_SHOWN_CORES = 0.001;
+
     /** {@code cores} is the CPU time per second. */
     public record Figures(double cores, double stateBytes, double rowsPerSecond) {}
 
     public String formatText() {
         return "%s cores, %s of state and %s rows/s at %s events/s"
                 .formatted(
-                        formatRange(Figures::cores, ResourceEstimate::formatCount),
+                        high.cores() < MIN_SHOWN_CORES
+                                ? "less than " + MIN_SHOWN_CORES
+                                : formatRange(Figures::cores, ResourceEstimate::formatCount),
                         formatRange(Figures::stateBytes, ResourceEstimate::formatBytes),
                         formatRange(Figures::rowsPerSecond, ResourceEstimate::formatCount),
                         formatCount(eventsPerSecond));

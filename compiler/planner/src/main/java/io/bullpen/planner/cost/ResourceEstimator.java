@@ -11,13 +11,10 @@ import io.bullpen.plan.physical.TopRows;
 import io.bullpen.plan.table.StreamTable;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Adds what the choice among plans ignores to the {@link CostModel}: the pairs of joins, the values that aggregates keep, and state. journal/admission.md has the measurements. */
 public final class ResourceEstimator {
-    /** State that no time bounds is counted after this long. */
-    static final long HORIZON_NANOS = TimeUnit.HOURS.toNanos(1);
 
     /** A pair that is tested, and one that the join skips because an inequality excludes its block of rows. */
     private static final double TESTED_PAIR_NANOS = 2;
@@ -41,10 +38,12 @@ public final class ResourceEstimator {
     private final PhysicalPlan plan;
     private final double eventsPerSecond;
     private final boolean isUpper;
+    private final long horizonNanos;
 
     private ResourceEstimator(PhysicalPlan plan, StreamStatistics statistics, RowEstimator.Bound bound) {
         this.plan = plan;
         isUpper = bound.upper();
+        horizonNanos = bound.getHorizonNanos();
         eventsPerSecond = statistics.eventsPerSecond();
         rows = new RowEstimator(plan, statistics, bound);
         costs = new CostModel(plan, statistics, rows);
@@ -116,7 +115,7 @@ public final class ResourceEstimator {
                 RowEstimate.Groups groups = rows.getOutput(node).groups();
                 double rowsPerKey = keyed instanceof TopRows top ? top.limit() : 1;
                 yield rows.countGroups(
-                                rows.getInput(node), keyed.keys(), groups == null ? HORIZON_NANOS : groups.spanNanos())
+                                rows.getInput(node), keyed.keys(), groups == null ? horizonNanos : groups.spanNanos())
                         * (KEY_BYTES
                                 + rowsPerKey
                                         * PARTIAL_BYTES
@@ -129,7 +128,7 @@ public final class ResourceEstimator {
     private double estimateFrameBytes(PhysicalOperator.Over over, RowEstimate input) {
         long longestNanos = over.getLongestFrameNanos();
         long keySpanNanos =
-                Math.min(over.keyTimeoutNanos(), longestNanos == Long.MAX_VALUE ? HORIZON_NANOS : longestNanos);
+                Math.min(over.keyTimeoutNanos(), longestNanos == Long.MAX_VALUE ? horizonNanos : longestNanos);
         double keyCount = rows.countGroups(input, over.keys(), keySpanNanos);
         double byteCount = keyCount * (KEY_BYTES + PARTIAL_BYTES * over.calls().size());
         for (PhysicalOperator.StartedCall started : over.calls()) {
@@ -164,7 +163,7 @@ public final class ResourceEstimator {
         return rows.countGroups(
                                 inputs.getLast(),
                                 join.listInputKeys(1),
-                                Math.min(range.getRetentionNanos(), HORIZON_NANOS))
+                                Math.min(range.getRetentionNanos(), horizonNanos))
                         * KEY_BYTES
                 + countRows(inputs.getFirst(), leftNanos)
                         * FIELD_BYTES
@@ -175,7 +174,7 @@ public final class ResourceEstimator {
     }
 
     private double countRows(RowEstimate estimate, long spanNanos) {
-        return estimate.rowsPerEvent() * rows.countEvents(spanNanos == Long.MAX_VALUE ? HORIZON_NANOS : spanNanos);
+        return estimate.rowsPerEvent() * rows.countEvents(spanNanos == Long.MAX_VALUE ? horizonNanos : spanNanos);
     }
 
     private static long countValueCalls(List<AggregateCall> calls) {

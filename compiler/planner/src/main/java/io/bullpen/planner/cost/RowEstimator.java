@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -63,7 +64,12 @@ public final class RowEstimator {
      *
      * @param upper true if a condition that the sample cannot decide passes all rows, and false if it passes none
      */
-    record Bound(boolean upper, Function<StreamTable, StreamStatistics> statisticsByStream) {}
+    record Bound(boolean upper, Function<StreamTable, StreamStatistics> statisticsByStream) {
+        /** Returns the time after which it counts state that no time bounds. A query may have a finite input. */
+        long getHorizonNanos() {
+            return upper ? TimeUnit.HOURS.toNanos(1) : TimeUnit.SECONDS.toNanos(10);
+        }
+    }
 
     public RowEstimator(PhysicalPlan plan, StreamStatistics statistics) {
         this(plan, statistics, null);
@@ -150,7 +156,7 @@ public final class RowEstimator {
         }
         JoinRange range = join.range();
         long spanNanos = range.getRetentionNanos() == Long.MAX_VALUE
-                ? ResourceEstimator.HORIZON_NANOS
+                ? Objects.requireNonNull(bound).getHorizonNanos()
                 : range.upperNanos() - range.lowerNanos();
         if (right.groups() != null) {
             return left.rowsPerEvent()

@@ -215,6 +215,8 @@ public final class BenchCommand implements Callable<Integer> {
         if (partitioning != null) {
             queryOptions.put("partitioning", partitioning);
         }
+        // A feed ends, and may be meant to overload the cluster.
+        queryOptions.put("admission", "force");
         Workload workload = Workload.readDirectory(
                 feedArguments.getWorkloadDirectory(),
                 queryFile,
