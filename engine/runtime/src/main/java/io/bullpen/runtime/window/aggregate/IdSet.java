@@ -3,15 +3,15 @@ package io.bullpen.runtime.window.aggregate;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A set of IDs. A bitmap holds the low IDs, which frequent values tend to have, and a hash set holds the others. The
- * bitmap grows only in proportion to the set.
+ * A set of IDs. A bitmap holds the low IDs, and a hash set holds the others. The bitmap grows only in proportion to the set.
  */
 final class IdSet {
     private static final long MIN_BITMAP_LIMIT = 1024;
-    private static final long MAX_BITS_PER_SPARSE_ID = 64;
+    private static final long MAX_BITS_PER_ID = 64;
     private static final long OVERHEAD_BYTES = 40;
     private static final long SPARSE_OVERHEAD_BYTES = 64;
     private static final long SPARSE_ID_BYTES = 8;
@@ -20,12 +20,15 @@ final class IdSet {
 
     private int bitmapIdCount;
 
+    /** The largest ID that was beyond the bitmap when it was added. */
+    private int maxId;
+
     /** The IDs beyond the bitmap. */
     private @Nullable IntOpenHashSet sparseIds;
 
     void add(int id) {
         if (id >>> 6 < bitmap.length) {
-            setBits(id >>> 6, 1L << id);
+            setBit(id);
         } else {
             addBeyondBitmap(id);
         }
@@ -54,34 +57,23 @@ final class IdSet {
                 + (sparseIds == null ? 0 : SPARSE_OVERHEAD_BYTES + sparseIds.size() * SPARSE_ID_BYTES);
     }
 
-    private void setBits(int wordIndex, long bits) {
-        bitmapIdCount += Long.bitCount(bits & ~bitmap[wordIndex]);
-        bitmap[wordIndex] |= bits;
+    private void setBit(int id) {
+        bitmapIdCount += Long.bitCount((1L << id) & ~bitmap[id >>> 6]);
+        bitmap[id >>> 6] |= 1L << id;
     }
 
+    /** The bitmap grows only if it then covers all IDs, so the hash set is never rebuilt. */
     private void addBeyondBitmap(int id) {
-        if (id < MIN_BITMAP_LIMIT + MAX_BITS_PER_SPARSE_ID * countSparseIds()) {
-            extendBitmap(id / Long.SIZE + 1);
-            add(id);
-        } else {
-            addSparseId(id);
-        }
-    }
-
-    private void extendBitmap(int wordCount) {
-        bitmap = LongArrays.grow(bitmap, wordCount);
-        int[] ids = listSparseIds();
-        sparseIds = null;
-        for (int id : ids) {
-            if (id / Long.SIZE < bitmap.length) {
-                add(id);
-            } else {
-                addSparseId(id);
+        maxId = Math.max(maxId, id);
+        if (maxId < MIN_BITMAP_LIMIT + MAX_BITS_PER_ID * size()) {
+            bitmap = LongArrays.grow(bitmap, maxId / Long.SIZE + 1);
+            setBit(id);
+            if (sparseIds != null) {
+                sparseIds.forEach((IntConsumer) this::setBit);
+                sparseIds = null;
             }
+            return;
         }
-    }
-
-    private void addSparseId(int id) {
         if (sparseIds == null) {
             sparseIds = new IntOpenHashSet(2);
         }
