@@ -31,6 +31,7 @@ Mistakes of the first version:
 - One window of 5 s was enough for the backlog rule, so a burst, a recovery or the end of a pause could restart a dataflow that was about to catch up. I found that by reading.
 - Half of the demand was taken from the start. On separate machines, the main job then ran on one of two workers, fell behind, and restarted after 8 s to get the standby's threads, with a peak of 21 s.
   A mix used 16 of 32 threads and kept 15 busy. The assumed load is now reserved until a minute of records has shown a light one. The price is that such a cluster has no standby under a heavy load.
+- That reservation was first rounded up to a power of two, with the headroom of 4. The main job then took all 16 threads of four workers, and a slow worker cost 4 s instead of 1.9.
 
 ## Groups
 

@@ -1,6 +1,6 @@
 # The shard map and the takeover of one shard
 
-**This is a design. No engine code implements it yet.** `ShardTakeoverTest` checks its protocol.
+**No shard moves alone yet.** Its [prerequisites](#what-exists) exist, except retained chunks, and `ShardTakeoverTest` checks its protocol.
 
 ## Problem
 
@@ -62,19 +62,44 @@ whose first complete copy wins. It checks that no row is missing or repeated, an
 It **assumes** that a chunk depends only on its identity. It makes the new sequencer's collection one atomic action, has one replica at a time and one exchange, and omits the leader's own failure, side outputs,
 cuts and memory limits. The simulation must cover those.
 
-## What must come first
+## What exists
 
-1. **Deterministic chunks.** A chunk must carry its own strings, and partial aggregates must leave at points that the step fixes, not under memory pressure. Test it by running a step on two graphs with different
-   memory and comparing the rows of their chunks.
-2. **Retained chunks.** They are the exchange's bytes for one checkpoint interval: 2M events/s at 100 to 490 bytes are 1 to 5 GB per 5 s over all workers, before compression. They go in pages of the
-   memory account. Chunks between shards of one worker are lost with it, and need no retention, unless only some of its shards move; encode those from the step at which the replica is added, and restore from the next checkpoint.
-   An alternative for the first exchange costs no memory: the sender reads the source again.
-3. **State files per shard,** so that a restore reads one shard.
-4. **A writer per worker,** with a transactional ID of (dataflow, writer, epoch) in place of (dataflow, generation, task).
+| prerequisite | where |
+| --- | --- |
+| A shard as a unit, with its readers, graph, pages and state files | `Shard`, `CheckpointStore`. `ShardMap` gives each shard's task, and its users assume no ranges. |
+| Deterministic chunks | A third of `GraphDriver`'s runs have two replicas with different memory, batches and divisions. Each remote message, output and restored file comes from either. |
+| A writer per worker, with epochs inside a generation | `WriterEpochs`, `TransactionalSink.tryStartEpoch`. [Topic isolation](failure-isolation.md) replaces the writers of running tasks with them. |
+| A constant number of shards across a loss | `SlotAllocator.canKeepShards`, if they divide evenly enough |
 
-Then, in this order, each with the simulation: the map with whole-dataflow takeovers as today; planned moves of shards that are not the sequencer's; the sequencer's move; failures; lasting replicas.
-`StandbySink`, `StepPublisher` and the following mode of `Sequencer` then become the replica's held output and the request for step ends. `StandbyPolicy` becomes one function from the map, the
-workers' speeds and their zones to the next version.
+## Where a recovery's time goes
+
+Without a standby, a kill at 2M events/s peaked at 7.5 s, on 32 idle vCPUs with three workers of four threads. This is the timeline of a small one: 60,000 events/s, with all processes on three cores.
+
+| phase | seconds | does a lone shard's takeover shorten it? |
+| --- | --- | --- |
+| until the leader declares the loss | 1.0 | no |
+| fence, positions and activation | 0.2 | a little |
+| graphs and restore, here onto another number of shards | 1.2 | no: the new copy needs them too |
+| replay of 9.5 s, since the last checkpoint | 3.2 | yes, by the share of the shards that survive, if the lost ones are spread over all threads |
+
+So moves alone will not reach 3 s under load. They need lasting replicas, or a checkpoint interval that follows the replay time.
+
+## Plan
+
+Each step leaves main passing, and enters the simulation with a `Feature` of its own.
+
+1. **Store the map.** Add `movedShards` (shard to task, default empty) to `Generation`, and apply it in `ShardMap`. Let a position record name its writer's shards: `RecoveryReader` derives them from the slots,
+   which is wrong once they change under one number. Let `SlotAllocator` keep a surviving worker's shards where they are. No behavior changes yet.
+2. **Keep pages across generations.** A restarted shard that stays on its worker takes the pages of its last checkpoint from the old `PageStore`, instead of fetching them.
+3. **Planned moves.** Use a new generation number as the map's version, so that links, fencing, `OutputPositions` and the leader's failure work as they do. What changes is that `Worker` hands the `ShardActor`s that stay to
+   the new `RunningTask`, at a checkpoint step that the old sequencer announces as its last. Moved shards restore that checkpoint, and the others wait for their first chunks. This needs no retention and no replay.
+   The sequencer stays with shard 0. Add a state to `GenerationState`, and test it with cuts, suspensions and a failure in each phase.
+4. **Retain chunks.** `StageExchange` keeps the encoded bundles for other workers, by both ends of their step, in pages of the memory account, until a later checkpoint is complete. They are 1 to 5 GB per 5 s at 2M events/s,
+   over all workers. Chunks between the shards of one worker are lost together, and need none. Every task keeps the step ends for as long.
+5. **Failures.** The survivors keep their shards, and the new sequencer follows the rules above. The lost shards replay those step ends: they read their own source partitions, get the survivors' retained chunks, and drop
+   what they would send to a survivor that has finished the step. Survivors finish different steps, so each reports its last per stage. Fall back to a whole restart across a cut, or if chunks are missing.
+6. **Lasting replicas.** Senders address every copy of a shard, and the first complete bundle wins. `StandbySink`, `StepPublisher` and the following `SequencerRole` become the replica's held output and the request for step ends.
+   `StandbyPolicy` becomes one function from the map, the workers' speeds and their zones to the next version. A dataflow that outgrows one copy then gives half of its shards to the other, without a restart.
 
 ## Open
 

@@ -52,11 +52,12 @@ One of four workers is stopped for 270 ms of every 300, with `standard.sql`. The
 | 32 vCPUs of AMD EPYC, otherwise idle | the same | 1M | yes | 906abb73 | **1.50, 1.57, 1.44** | 0.9 to 1.2 |
 | the same | the same | 1M | yes | f2171e69, with both corrections; 25 s instead of 40 | **1.92, 1.33, 1.73** | median 0.9 |
 | the same | the same | 2M | yes | 906abb73 | **1.63** | 0.9 to 1.3 |
+| the same | the same | 1M | no | 2f765573; 15 s | **3.65, 3.98** | 0.8 to 1.1 |
 | 8 cores of a shared Emerald Rapids | 4 of 1 thread | 100,000 | no | 2c594c4d | 7.9 | 6.6 to 7.9 |
 | the same | the same | 100,000 | no | 9cd3a891 | **5.4** | 1.1, from 10 s on |
 
 A takeover took 0.12 to 0.14 s from the decision. With default options, the dataflow then moved from 8 tasks to all 12 threads of the three healthy workers, which leaves no standby.
-Without a standby the 2 s are missed: 2.5 s pass until the worker is slow, and then the successor must restore and catch up. That needs the [shard map](shard-map.md).
+Without a standby the 2 s are missed: up to 2.5 s pass until the worker is slow (half of that if it loses over 70% of its time), and then the successor must restore and catch up. That needs the [shard map](shard-map.md).
 
 Eight other processes on the one core of an active worker (60 queries, 60,000 events/s) caused a takeover after 2 s, with a delay of at most 1.1 s. The worker became slow once it had the next standby, and was readmitted 12 s after they ended.
 One other process left it 75% of its speed, and changed nothing.

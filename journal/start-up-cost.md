@@ -114,7 +114,21 @@ The first row suggests 0.3 s, but its ranges overlap, and the second shows nothi
 **The start is not solved.** At f2171e69 and 2M events/s, three verified runs on 32 otherwise idle vCPUs peaked at **2.7, 2.3 and 2.4 s**, and were above 2 s for 6, 2 and 2 seconds. They had two workers of four threads and three brokers.
 The brokers used 12 cores before the peak, against 6 when warm, and the generator was up to 0.3 s late. The dataflow had four tasks, where 906abb73 took eight on the same workers. Not tried:
 
-- Start with all of the demand, and give threads to a standby only once the code is compiled.
 - Build the first graph while the task waits for its first record.
 - Warm on the last records of the real topic. That covers every format, registries included, and gives the compiler true distributions. It does not help a new topic.
-- Send the warm-up's batches through a scratch topic and over the links, which would warm the Kafka client's requests, the transport and a bundled broker.
+- Send the warm-up's batches over the links.
+
+## Cold brokers
+
+A timeline of the first steps showed commits of 0.7 to 1 s, against 0.05 s later, while the broker's C2 was busy for 6 s. `LogWarmer` now sends transactions to temporary topics first.
+Its first version had one topic and one writer, and the broker discarded that code at the first new producer or partition: it peaked at 2.99 and 1.63 s on 8 cores, against 2.8 to 3.0 s without it.
+More connections per broker gained nothing there.
+
+These verified runs are of 2f765573 at 2M events/s, alternating on 32 otherwise idle vCPUs, with three brokers and workers of four threads. The dataflow had all of its threads and no standby.
+
+| | highest commit latency, s | seconds above 2 s | brokers' cores before the peak |
+| --- | --- | --- | --- |
+| without `LogWarmer` | 4.38, 2.97 | 7, 4 | 12.1, 11.5 |
+| with it | 2.36, 1.96; 2.34 with three workers | 3, 0; 3 | 8.9, 7.5 |
+
+The workers still spend about 2 cores on the JVM's own threads in those 12 s, and 60% of a step is its commit. The broker still recompiles its append path, for producers without transactions and large lz4 blocks.

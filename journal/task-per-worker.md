@@ -48,6 +48,8 @@ The rounds are as many as the plan's stages. Skipping the empty bundles of tasks
 
 ## One writer's commits
 
+At 2M events/s on two workers of four threads, their protocol threads together used 0.07 to 0.10 cores. A worker of 32 threads has not been measured.
+
 A broker serves one connection's requests in order, and the writers of all threads used to have a connection each. So a large transaction now uses up to eight connections per broker.
 
 A result waits for the commit in flight and then for its own. A commit is a chain of replicated writes: the addition of partitions, at least two rounds of batches, and the end. None of these overlaps is built:
