@@ -15,6 +15,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -213,9 +214,14 @@ class StandbyTest extends ClusterFixture implements ClusterInternals {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void storesANewLeaderEpochBeforeUsingItsRecordsAfterATakeover(int slowTask) {
+        Set<String> spareIds = new TreeSet<>(List.of("spare-0", "spare-1"));
+        cluster.getProcess("spare").kill();
+        spareIds.forEach(id -> cluster.startWorker(id, 1));
+        runFeed(15_000);
+        assertThat(listCopies()).containsExactly(Set.of("worker"), spareIds);
         String slowWriter = Namespace.DEFAULT.getOutputWriterId(
                 getProgress("totals").entry().dataflowId(), getGeneration().lastNumber(), slowTask);
-        cluster.getProcess("spare").delayCommits(slowWriter, 60_000);
+        spareIds.forEach(id -> cluster.getProcess(id).delayCommits(slowWriter, 60_000));
         cluster.getProcess("worker").delayRequests("events", 60_000);
         runFeed(100);
         log.electLeaders("events");
@@ -223,7 +229,7 @@ class StandbyTest extends ClusterFixture implements ClusterInternals {
         cluster.getProcess("worker").kill();
         runFeed(1500);
 
-        cluster.getProcess("spare").kill();
+        spareIds.forEach(id -> cluster.getProcess(id).kill());
         cluster.startWorker("third", 2);
         runFeed(8000);
 
