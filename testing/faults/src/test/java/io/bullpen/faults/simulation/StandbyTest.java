@@ -238,6 +238,24 @@ class StandbyTest extends ClusterFixture implements ClusterInternals {
     }
 
     @Test
+    void failsAStatementAtItsDeadlineIfTheNextGenerationCannotBeActivated() {
+        int dataflowId = getProgress("totals").entry().dataflowId();
+        cluster.getProcess("coordinator")
+                .delayRequests(
+                        Namespace.DEFAULT.getPositionPartition(dataflowId).topic(), 600_000);
+        cluster.getProcess("spare").kill();
+        cluster.getProcess("worker").kill();
+        cluster.startWorker("successor", 2);
+        simulator.runFor(10_000);
+
+        var result = cluster.executeStatement("CREATE QUERY names AS SELECT name FROM events");
+        simulator.runFor(62_000);
+
+        assertThat(result).isCompletedExceptionally();
+        assertThat(result.exceptionNow()).hasMessageContaining("kept restarting for 60 s");
+    }
+
+    @Test
     void recordsStatementsThatArriveDuringATakeover() {
         int standbyNumber = beginTakeover();
 
