@@ -30,6 +30,22 @@ stable offset, where a new subscriber begins. The tail is now lowered to it.
 An otherwise idle machine gave [the same delays](../docs/indexes.md#measurements). Transparent huge pages saved no CPU time.
 
 The delay is the CPU time of a burst divided by the cores, because all bars of a second become visible together. One write to a loopback socket
-costs 15 to 19 µs in the kernel, so 10,000 of them take about 43 ms of 4 cores whatever the server does. The rest is cache misses: each subscriber
-wakes a virtual thread with a cold stack, and reads its rows from columns. Two steps were not tried: encoding each row once for all subscribers,
-and writing from the event loops without that thread.
+costs 15 to 19 µs in the kernel, so 10,000 of them take about 43 ms of 4 cores whatever the server does.
+
+## Writing from the event loops
+
+A subscriber with a filter by keys alone now lends its cursor to its connection's event loop (`RowRelay`), and its own thread wakes only when the client falls behind.
+These runs of 15 s followed each other on the same 4 cores of a busy machine:
+
+| Version | Median | p99 | CPU per subscriber and burst: user, kernel | Shared reader |
+| --- | --- | --- | --- | --- |
+| Before | 145 ms | 274 ms | 50 µs, 24 µs | 42 ms/s |
+| Event loops | 101 ms | 194 ms | 29 µs, 14 µs | 35 ms/s |
+| Also results decoded in batches, no dispatch in a large burst, and numbers without temporary strings; two runs | 94 ms, 82 ms | 177 ms, 169 ms | 31 µs, 17 µs | 25 ms/s |
+
+An earlier run of the last version, of 20 s, had a p99 of 208 ms. **The target of 100 ms is missed.** It leaves 30 µs per subscriber after the shared reader, of which the kernel takes 17.
+A profile of the event loops is flat: finding and boxing rows 35%, mostly cache misses; the kernel 24%; Netty 18%; formatting 13%. Not tried:
+
+- One row-major buffer of encoded rows per chunk. A row has only 2.5 subscribers here, so this would save perhaps a fifth.
+- Batching the writes with io_uring, and a collector without the pauses of 15 to 23 ms.
+- The same path for subscriptions to indexes and for server-sent events, which still use their own threads.

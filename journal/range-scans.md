@@ -36,8 +36,11 @@ A separate program loaded the topic into DuckDB with Kafka's consumer and Avro's
 
 The first version ended a segment at 8 MiB of groups, which 40,000 symbols reach early, so the coordinator merged nearly as many states as there were rows.
 
+With 10 million records and two workers, the checksum was the same when one worker was paused, one was killed, or both were gone during the statement.
+
 ## Next steps
 
+- The latency of standing queries during a scan has not been measured.
 - `SegmentScan` classifies one record at a time, because the batch methods of `RecordClassifier` and `PartitionWatermark` are package-private. Decoding is over half of a worker's time.
 - `BatchPipeline` has no lookup join, and windows are not aggregated on the workers.
 - The memory of scans is bounded by a sixteenth of a worker's heap, and is not in its `MemoryAccount`.
