@@ -8,7 +8,7 @@ adds a transaction per second, or 2.6 million in a month. Reading the other writ
 | the topic | advances, marks, plan versions, generations, leaders, released holds | a snapshot replaces it |
 | a stream's advances | each time that a partition falls idle, until retention | one per partition between two marks, unless a record there was late or rejected |
 | a stream's marks | 144 a day, forever if the source has no retention | at most 1,100, thinned in proportion to age |
-| versions of a reference table, and of a replaced query | statements | unchanged: a query from `'earliest'` and the verifier need them |
+| versions of a reference table, and of a replaced query | statements | kept, because a query from `'earliest'` and the verifier need them; those of a table only [up to a limit](reference-tables.md) |
 | the side-output ranges of removed dataflows | statements | unchanged |
 
 ## Truncating the topic

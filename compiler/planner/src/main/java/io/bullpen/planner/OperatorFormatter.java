@@ -1,5 +1,6 @@
 package io.bullpen.planner;
 
+import io.bullpen.plan.table.SecondaryIndex;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
@@ -143,6 +144,7 @@ final class OperatorFormatter {
                 yield "Union";
             }
             case PhysicalOperator.Join join -> formatStreamJoin(join);
+            case PhysicalOperator.TableJoin join -> formatTableJoin(join);
             case PhysicalOperator.Output output ->
                 "Output keys=" + formatExpressions(output.keys()) + " columns=" + formatExpressions(output.columns());
         };
@@ -230,6 +232,30 @@ final class OperatorFormatter {
         }
         return "LookupJoin %s table=%s keys=%s"
                 .formatted(join.outer() ? "left" : "inner", table.name(), formatExpressions(join.keys()));
+    }
+
+    private String formatTableJoin(PhysicalOperator.TableJoin join) {
+        labelColumns(join.inputColumns().getFirst(), "");
+        ReferenceTable table = join.search().table();
+        for (int i = 0; i < table.columns().size(); i++) {
+            labelsByColumnName.put(
+                    join.columns().get(i).name(),
+                    table.name() + "." + table.columns().get(i).name());
+        }
+        labelsByColumnName.put(join.matched().name(), "matches(" + table.name() + ")");
+        SecondaryIndex.Columns index = join.search().index();
+        return "TableJoin %s table=%s index=%s keys=%s%s condition=%s"
+                .formatted(
+                        join.kind().name().toLowerCase(Locale.ROOT),
+                        table.name(),
+                        index.keyColumns().stream()
+                                .map(column -> table.columns().get(column).name())
+                                .toList(),
+                        formatExpressions(join.search().keys()),
+                        index.rangeColumn() == SecondaryIndex.Columns.NO_RANGE
+                                ? ""
+                                : " range=" + table.columns().get(index.rangeColumn()).name(),
+                        formatExpression(join.condition()));
     }
 
     private String formatStreamJoin(PhysicalOperator.Join join) {

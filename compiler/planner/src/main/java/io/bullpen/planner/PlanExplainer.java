@@ -215,7 +215,7 @@ final class PlanExplainer {
             case PhysicalOperator.RowNumber rowNumber -> describeRequirement(node, rowNumber.keys(), ", rank order");
             case PhysicalOperator.Output output -> describeRequirement(node, output.keys(), ", result order");
             case PhysicalOperator.Join join -> describeRequirement(node, join.keys(), ", event order");
-            case PhysicalOperator.RowWise _, PhysicalOperator.Union _ -> Optional.empty();
+            case PhysicalOperator.RowWise _, PhysicalOperator.Union _, PhysicalOperator.TableJoin _ -> Optional.empty();
         };
     }
 
@@ -252,7 +252,7 @@ final class PlanExplainer {
                 StreamProperties.ofSource(scan.table()).routing();
             case PhysicalOperator.RowWise _,
                     PhysicalOperator.Stateful _,
-                    PhysicalOperator.Union _,
+                    PhysicalOperator.Combining _,
                     PhysicalOperator.RowNumber _,
                     PhysicalOperator.Output _ -> null;
         };

@@ -79,8 +79,12 @@ class QueryErrorTest {
             ^SELECT i FROM events UNION ALL SELECT s FROM events | 42804 | compatible with INT
             ^SELECT i FROM events UNION SELECT i FROM events | 0A000 | UNION ALL
             SELECT s FROM events UNION ALL ^SELECT symbol FROM symbols | 0A000 | must read a stream
-            SELECT 1 FROM events JOIN symbols ON ^s = sector | 0A000 | symbol VARCHAR
-            SELECT i FROM events WHERE s IN (^SELECT symbol FROM symbols) | 0A000 | JOIN
+            SELECT s IN (^SELECT symbol FROM symbols) FROM events | 0A000 | JOIN
+            SELECT i FROM events WHERE s IN (^SELECT symbol FROM trades) | 0A000 | one reference table
+            SELECT i FROM events WHERE s IN (^SELECT sector FROM symbols GROUP BY sector) | 0A000 | one reference table
+            SELECT i FROM events WHERE ^s IN (SELECT * FROM symbols) | 42601 | select one
+            SELECT i FROM events WHERE s NOT IN (^SELECT NULLIF(sector, '') FROM symbols) | 0A000 | NOT EXISTS
+            SELECT i FROM events WHERE EXISTS (SELECT ^COUNT(*) FROM symbols) | 42803 | aggregate
             SELECT i FROM events LIMIT ^5 | 0A000 | ROW_NUMBER
             ^SELECT * FROM symbols | 0A000 | stream
             """)

@@ -80,6 +80,10 @@ class ReplayEquivalenceTest extends SessionFixture {
                 FRAME.formatted("PARTITION BY symbol ORDER BY ts ROWS 1 PRECEDING", "(" + UNION + ")"),
                 "SELECT sector AS symbol, window_start AS t, SUM(bits) AS total FROM TUMBLE(TABLE trades, DESCRIPTOR(ts), INTERVAL '2' SECOND) JOIN symbols USING (symbol) GROUP BY sector, window_start, window_end",
                 "SELECT sector AS symbol, t, total FROM (" + BARS + ") JOIN symbols USING (symbol)",
+                "SELECT s.symbol, t, total FROM (" + BARS + ") b JOIN symbols s ON s.symbol >= b.symbol",
+                FRAME.formatted(
+                        "PARTITION BY symbol ORDER BY ts ROWS 1 PRECEDING",
+                        "trades WHERE EXISTS (SELECT 1 FROM symbols s WHERE s.symbol < trades.symbol)"),
                 PAIRS.formatted("ASOF", "l.ts >= r.ts"),
                 PAIRS.formatted("ASOF LEFT", "l.ts > r.ts TOLERANCE INTERVAL '0.5' SECOND"),
                 PAIRS.formatted("ASOF", "l.ts + INTERVAL '1' SECOND >= r.ts"),

@@ -37,6 +37,8 @@ class RoleStatementsTest extends IndexFixture {
                 "WITH trades AS (SELECT * FROM trades) SELECT * FROM trades LIMIT 1",
                 "SELECT COUNT(*) FROM TUMBLE(TABLE trades, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY window_start, window_end LIMIT 1",
                 "SELECT * FROM q JOIN symbols USING (symbol)",
+                "SELECT * FROM q WHERE symbol IN (SELECT symbol FROM symbols)",
+                "CREATE QUERY x AS SELECT symbol FROM q WHERE EXISTS (SELECT 1 FROM symbols s WHERE s.symbol > q.symbol)",
                 "CREATE QUERY x AS SELECT q.symbol FROM q JOIN symbols FOR SYSTEM_TIME AS OF ts ON q.symbol = symbols.symbol",
                 "CREATE QUERY x AS SELECT symbol FROM q UNION ALL SELECT symbol FROM trades",
                 "CREATE VIEW x AS SELECT * FROM (SELECT * FROM trades)",

@@ -29,6 +29,7 @@ public final class CostModel {
     private static final double JSON_DECODE_NANOS = 28;
     private static final double FILTER_NANOS = 1;
     private static final double JOIN_NANOS = 15;
+    private static final double TABLE_SEARCH_NANOS = 50;
 
     /** Storing a row of a stream join and searching it, and listing one result and reading its columns. */
     private static final double STORED_ROW_NANOS = 40;
@@ -241,6 +242,7 @@ public final class CostModel {
             case PhysicalOperator.WindowMerge _ -> PARTIAL_NANOS;
             case PhysicalOperator.WholeKey _ -> UPDATE_NANOS;
             case PhysicalOperator.Join _ -> STORED_ROW_NANOS;
+            case PhysicalOperator.TableJoin _ -> TABLE_SEARCH_NANOS;
             case PhysicalOperator.Union _ -> 0;
             case PhysicalOperator.Output _ -> ENCODE_NANOS;
         };
@@ -272,7 +274,7 @@ public final class CostModel {
                                 Objects.requireNonNull(output.groups()).keys(), input, share);
             case PhysicalOperator.PaneAggregate _, PhysicalOperator.WindowMerge _ ->
                 (inputRows + outputRows) * rowNanos;
-            case PhysicalOperator.Join _ -> inputRows * rowNanos + outputRows * PAIR_NANOS;
+            case PhysicalOperator.Join _, PhysicalOperator.TableJoin _ -> inputRows * rowNanos + outputRows * PAIR_NANOS;
             case PhysicalOperator.Scan _,
                     PhysicalOperator.Union _,
                     PhysicalOperator.RowWise _,

@@ -215,14 +215,8 @@ public final class RowEstimator {
                         1.0 + filled.windowCount());
             }
             case TopRows top -> applyTopRows(top, input);
-            case PhysicalOperator.Join join ->
-                new RowEstimate(
-                        estimateJoinRows(node, join),
-                        input.busiestShare(),
-                        input.evenShare(),
-                        input.atReaders(),
-                        RowSample.NONE,
-                        null);
+            case PhysicalOperator.Join join -> applyJoin(input, estimateJoinRows(node, join));
+            case PhysicalOperator.TableJoin _ -> applyJoin(input, input.rowsPerEvent());
             case PhysicalOperator.Scan _,
                     PhysicalOperator.Union _,
                     PhysicalOperator.ErrorFilter _,
@@ -233,6 +227,11 @@ public final class RowEstimator {
                     SessionStarts _,
                     PhysicalOperator.Output _ -> input;
         };
+    }
+
+    private static RowEstimate applyJoin(RowEstimate input, double rowsPerEvent) {
+        return new RowEstimate(
+                rowsPerEvent, input.busiestShare(), input.evenShare(), input.atReaders(), RowSample.NONE, null);
     }
 
     /** The matches of a left row grow with the rate, so the pairs grow with its square. */

@@ -1,5 +1,6 @@
 package io.bullpen.planner.normalization;
 
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateCall;
@@ -100,7 +101,7 @@ public final class QueryNormalizer {
     /** Returns a normalizer to which {@code node} and its inputs have been added. */
     private static QueryNormalizer normalizeNode(
             StandingQuery query, LogicalNode node, ColumnPruner pruner, LaterFilters laterFilters) {
-        QueryNormalizer normalizer = node.getInputs().size() == 1
+        QueryNormalizer normalizer = node.getInputs().size() == 1 && !(node instanceof TableJoinNode)
                 ? normalizeNode(query, node.getInputs().getFirst(), pruner, laterFilters.prependNode(node))
                 : new QueryNormalizer(query, node.findStream(), pruner);
         normalizer.addNode(node, query.usesFormat4Rules() ? laterFilters : LaterFilters.NONE);
@@ -117,6 +118,9 @@ public final class QueryNormalizer {
             case ProjectNode project -> bindings = bindings.projectColumns(project.columns());
             case FilterNode filter -> addFilter(bindings.resolveExpression(filter.predicate()));
             case LookupJoinNode join -> addJoin(join);
+            case TableJoinNode join ->
+                continueAfter(new TableJoinNormalizer(join, normalizeBranch(join.input()))
+                        .normalizeJoin(new ColumnBindings(pruner::markRead), this::deriveStateId));
             case OverNode over -> addOver(over);
             case WindowAggregateNode aggregate -> addAggregate(aggregate);
             case SessionAggregateNode aggregate -> addSessionAggregate(aggregate);
@@ -437,14 +441,15 @@ public final class QueryNormalizer {
         segments.add(new Segment.Result(input, new PhysicalOperator.Output(query, resultKeys, columns)));
     }
 
-    /** A join on the equalities of later filters divides the rows of a result key, so they are merged again. */
+    /** A table join, and a join on the equalities of later filters, lose the order of a result key, so its rows are merged again. */
     private Segment.Input createKeyedResultInput() {
         if (!(segments.getLast() instanceof Segment.Combination last
-                && last.operator() instanceof PhysicalOperator.Join join
-                && !resultKeys.containsAll(join.keys()))) {
+                && !(last.operator() instanceof PhysicalOperator.Join join && resultKeys.containsAll(join.keys())))) {
             return new Segment.Input(pipeline, resultKeys, Objects.requireNonNull(provided.routing()), null);
         }
-        List<Expression> keys = Digest.sortCanonically(resultKeys);
+        resultKeys.forEach(pruner::markRead);
+        List<Expression> keys = Digest.sortCanonically(
+                resultKeys.stream().filter(key -> !(key instanceof Literal)).toList());
         return new Segment.Input(
                 pipeline, keys, choosePlacement(keys, inputName), new MergeOrder(keys, eventTieBreakers));
     }

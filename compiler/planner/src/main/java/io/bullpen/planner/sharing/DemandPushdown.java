@@ -145,6 +145,9 @@ public final class DemandPushdown {
                     .filter(column -> Expressions.canFail(column.expression(), aggregateColumns))
                     .forEach(column -> aggregateColumns.add(column.toReference()));
         }
+        if (operator instanceof PhysicalOperator.TableJoin join && join.search().fallible()) {
+            aggregateColumns.add(join.matched());
+        }
     }
 
     private void deriveDemands(List<PhysicalNode> nodes) {
@@ -173,7 +176,7 @@ public final class DemandPushdown {
                         ? Domain.ALL
                         : output.restrictBy(filter.predicate());
             case PhysicalOperator.ErrorFilter _, PhysicalOperator.Output _, PhysicalOperator.Scan _ -> Domain.ALL;
-            case PhysicalOperator.Exchange _, PhysicalOperator.Union _, PhysicalOperator.TileSort _ -> output;
+            case PhysicalOperator.Exchange _, PhysicalOperator.Union _, PhysicalOperator.TableJoin _, PhysicalOperator.TileSort _ -> output;
             case PhysicalOperator.Join join -> output.retainColumns(join.keys()::contains);
             case PhysicalOperator.LookupJoin join ->
                 output.retainColumns(column -> !RowPipeline.listColumns(join).contains(column));

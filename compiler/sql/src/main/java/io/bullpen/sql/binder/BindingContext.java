@@ -54,7 +54,7 @@ final class BindingContext {
     /** The expression of each select item in its latest binding. */
     private final IdentityHashMap<SqlNode, Expression> expressionsBySelectItem = new IdentityHashMap<>();
 
-    /** The column of each scalar subquery in its latest binding. */
+    /** The value of each scalar subquery, EXISTS and IN (SELECT ...) in its latest binding. */
     private final IdentityHashMap<SqlNode, Expression> valuesBySubquery = new IdentityHashMap<>();
 
     private final @Nullable Instant statementTime;

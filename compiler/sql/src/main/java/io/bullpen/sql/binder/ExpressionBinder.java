@@ -180,9 +180,9 @@ final class ExpressionBinder {
             case CASE -> bindCase((SqlCase) call);
             case CAST -> bindCast(call);
             case TRIM -> bindTrim(call);
-            case SELECT, WITH, ORDER_BY, UNION ->
+            case SELECT, WITH, ORDER_BY, UNION, EXISTS ->
                 Optional.ofNullable(context.findSubqueryValue(call)).orElseThrow(() -> createSubqueryError(call));
-            case SCALAR_QUERY, EXISTS, SOME, ALL -> throw createSubqueryError(call);
+            case SCALAR_QUERY, SOME, ALL -> throw createSubqueryError(call);
             case ITEM, DOT ->
                 throw context.createUnsupportedError(
                         call,
@@ -252,14 +252,14 @@ final class ExpressionBinder {
 
     private Expression bindIn(SqlCall call) {
         if (!(call.operand(1) instanceof SqlNodeList candidates)) {
-            throw createSubqueryError(call.operand(1));
+            return Optional.ofNullable(context.findSubqueryValue(call)).orElseThrow(() -> createSubqueryError(call.operand(1)));
         }
         return Conditions.buildIn(bindExpression(call.operand(0)), bindExpressions(candidates));
     }
 
     private QueryException createSubqueryError(SqlNode node) {
         return context.createUnsupportedError(
-                node, "a subquery is supported only in FROM; use JOIN to read a reference table");
+                node, "a subquery is supported only in FROM, and in WHERE as EXISTS or IN of a reference table; use JOIN");
     }
 
     private Expression bindCase(SqlCase call) {

@@ -1,5 +1,8 @@
 package io.bullpen.sql.binder;
 
+import java.util.stream.IntStream;
+import io.bullpen.plan.logical.TableJoinNode.Kind;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.ColumnReference;
@@ -28,32 +31,35 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.jspecify.annotations.Nullable;
 
-/** Binds the condition of a join to a reference table, which must determine that table's primary key. */
+/** Binds a condition on a reference table. That is a lookup if it determines the table's primary key, and otherwise a search. */
 final class JoinBinder {
     private final BindingContext context;
-    private final SqlJoin join;
     private final Relation input;
     private final ReferenceTable table;
     private final NameScope tableScope;
+    private final List<Expression> columns;
     private final Set<ColumnReference> tableColumns;
-    private final List<Expression> keyColumns;
+    private final List<Term> terms = new ArrayList<>();
     private final Map<Expression, Expression> keysByColumn = new HashMap<>();
     private final List<Expression> residuals = new ArrayList<>();
 
+    /** A conjunct of the condition. An equality has its {@code operands} before their conversion to one type. */
+    private record Term(Expression condition, List<Expression> operands) {}
+
+    /** {@code input} with the {@code value} of EXISTS among the columns of its node. */
+    record Existence(Relation input, Expression value) {}
+
     /** Creates a binder whose {@code tableScope} has one new column for each column of {@code table}. */
-    JoinBinder(BindingContext context, SqlJoin join, Relation input, ReferenceTable table, NameScope tableScope) {
+    JoinBinder(BindingContext context, Relation input, ReferenceTable table, NameScope tableScope) {
         this.context = context;
-        this.join = join;
         this.input = input;
         this.table = table;
         this.tableScope = tableScope;
+        columns = tableScope.fields().stream().map(NameScope.Field::expression).toList();
         tableColumns = tableScope.collectColumns();
-        keyColumns = table.primaryKeyIndexes().stream()
-                .map(index -> tableScope.fields().get(index).expression())
-                .toList();
     }
 
-    Relation bindJoin() {
+    Relation bindJoin(SqlJoin join) {
         SqlNode condition = join.getCondition();
         boolean outer = join.getJoinType() == JoinType.LEFT;
         if (condition == null || join.isNatural() || (!outer && join.getJoinType() != JoinType.INNER)) {
@@ -64,38 +70,110 @@ final class JoinBinder {
                 condition,
                 () -> condition instanceof SqlNodeList names
                         ? bindUsing(input.scope(), tableScope, names, this::addEquality)
-                        : bindOn(condition));
-        if (keysByColumn.size() < keyColumns.size()) {
+                        : addConjuncts(condition, input.scope().appendFields(tableScope.fields())));
+        if (!determinesPrimaryKey(condition)) {
+            return input.withNode(buildSearch(condition, outer ? Kind.LEFT : Kind.INNER)).withScope(scope);
+        }
+        return applyResiduals(input.withNode(buildLookup(outer)).withScope(scope), residuals, outer, tableColumns);
+    }
+
+    /** Tests whether a row of the table satisfies the terms that have been added. Errors get the position of {@code subquery}. */
+    Existence bindExistence(SqlNode subquery) {
+        if (!determinesPrimaryKey(subquery)) {
+            TableJoinNode search = buildSearch(subquery, Kind.EXISTS);
+            return new Existence(input.withNode(search), search.getMatchedColumn());
+        }
+        List<Expression> conditions = new ArrayList<>(List.of(Conditions.buildNot(
+                Conditions.buildIsNull(columns.get(table.primaryKeyIndexes().getFirst())))));
+        if (!residuals.isEmpty()) {
+            conditions.add(Conditions.buildIsTrue(Expressions.combineConjuncts(residuals)));
+        }
+        return new Existence(input.withNode(buildLookup(true)), Conditions.buildConnective(ScalarFunction.AND, conditions));
+    }
+
+    /** Adds the terms of {@code condition}, and returns {@code scope}, in which it is bound. */
+    NameScope addConjuncts(SqlNode condition, NameScope scope) {
+        ExpressionBinder binder = new ExpressionBinder(context, scope);
+        for (SqlNode conjunct : SqlNodes.flattenCalls(condition, SqlKind.AND)) {
+            if (conjunct instanceof SqlCall call && call.getKind() == SqlKind.EQUALS) {
+                addEquality(binder.bindExpression(call.operand(0)), binder.bindExpression(call.operand(1)));
+            } else {
+                addCondition(binder.bindCondition(conjunct));
+            }
+        }
+        return scope;
+    }
+
+    void addCondition(Expression condition) {
+        terms.add(new Term(condition, List.of()));
+    }
+
+    void addEquality(Expression left, Expression right) {
+        terms.add(new Term(Conditions.buildComparison(ScalarFunction.EQUAL, left, right), List.of(left, right)));
+    }
+
+    /** Divides the terms into keys and residuals. Only the primary key has keys, unless the terms do not determine it. */
+    private boolean determinesPrimaryKey(SqlNode condition) {
+        List<Expression> primaryKey = table.primaryKeyIndexes().stream().map(columns::get).toList();
+        divideTerms(primaryKey);
+        boolean isDetermined = keysByColumn.size() == primaryKey.size();
+        if (!isDetermined) {
+            divideTerms(columns);
+        }
+        Stream.concat(keysByColumn.values().stream(), residuals.stream())
+                .forEach(expression -> context.requireComputable(condition, expression));
+        return isDetermined;
+    }
+
+    private void divideTerms(List<Expression> keyColumns) {
+        keysByColumn.clear();
+        residuals.clear();
+        for (Term term : terms) {
+            List<Expression> operands = term.operands();
+            if (operands.isEmpty()
+                    || !(tryAddKey(keyColumns, operands.getFirst(), operands.getLast())
+                            || tryAddKey(keyColumns, operands.getLast(), operands.getFirst()))) {
+                residuals.add(term.condition());
+            }
+        }
+    }
+
+    private LookupJoinNode buildLookup(boolean outer) {
+        return new LookupJoinNode(input.node(), table, listKeys(table.primaryKeyIndexes()), listColumnNames(), outer);
+    }
+
+    private TableJoinNode buildSearch(SqlNode condition, Kind kind) {
+        if (input.isStored()) {
             String key = table.primaryKeyIndexes().stream()
                     .map(table.columns()::get)
                     .map(column -> column.name() + " " + column.type())
                     .collect(Collectors.joining(", "));
             throw context.createUnsupportedError(
                     condition,
-                    "the join must look up the primary key of \"%s\"; equate each of (%s) to a value of its type"
+                    "stored rows must look up the primary key of \"%s\" here; equate each of (%s) to a value of its type"
                             .formatted(table.name(), key));
         }
-        List<Expression> keys = keyColumns.stream().map(keysByColumn::get).toList();
-        Stream.concat(keys.stream(), residuals.stream())
-                .forEach(expression -> context.requireComputable(condition, expression));
-        List<String> columnNames =
-                tableColumns.stream().map(ColumnReference::name).toList();
-        Relation joined = input.withNode(new LookupJoinNode(input.node(), table, keys, columnNames, outer))
-                .withScope(scope);
-        return applyResiduals(joined, residuals, outer, tableColumns);
+        List<Integer> keyColumns = IntStream.range(0, columns.size())
+                .filter(index -> keysByColumn.containsKey(columns.get(index)))
+                .boxed()
+                .toList();
+        return new TableJoinNode(
+                input.node(),
+                table,
+                keyColumns,
+                listKeys(keyColumns),
+                listColumnNames(),
+                residuals.isEmpty() ? Literal.of(true, SqlType.BOOLEAN) : Expressions.combineConjuncts(residuals),
+                kind,
+                context.createColumn("matched", SqlType.BOOLEAN, false).name());
     }
 
-    private NameScope bindOn(SqlNode condition) {
-        NameScope scope = input.scope().appendFields(tableScope.fields());
-        ExpressionBinder binder = new ExpressionBinder(context, scope);
-        for (SqlNode conjunct : SqlNodes.flattenCalls(condition, SqlKind.AND)) {
-            if (conjunct instanceof SqlCall call && call.getKind() == SqlKind.EQUALS) {
-                addEquality(binder.bindExpression(call.operand(0)), binder.bindExpression(call.operand(1)));
-            } else {
-                residuals.add(binder.bindCondition(conjunct));
-            }
-        }
-        return scope;
+    private List<Expression> listKeys(List<Integer> columnIndexes) {
+        return columnIndexes.stream().map(columns::get).map(keysByColumn::get).toList();
+    }
+
+    private List<String> listColumnNames() {
+        return tableColumns.stream().map(ColumnReference::name).toList();
     }
 
     /** Returns a scope in which the USING columns come first, and their copies on the right are hidden. */
@@ -121,14 +199,7 @@ final class JoinBinder {
         return new NameScope(common).appendFields(others);
     }
 
-    private void addEquality(Expression left, Expression right) {
-        Expression equality = Conditions.buildComparison(ScalarFunction.EQUAL, left, right);
-        if (!tryAddKey(left, right) && !tryAddKey(right, left)) {
-            residuals.add(equality);
-        }
-    }
-
-    private boolean tryAddKey(Expression column, Expression value) {
+    private boolean tryAddKey(List<Expression> keyColumns, Expression column, Expression value) {
         if (!keyColumns.contains(column) || !Collections.disjoint(tableColumns, Expressions.collectColumns(value))) {
             return false;
         }

@@ -117,7 +117,8 @@ final class RelationBinder {
         Relation input = from == null
                 ? buildScan(BoundedQuery.describeStoredRows(BoundedQuery.NO_TABLE, List.of()))
                 : bindRelation(from, select.getWhere(), depth);
-        Relation joined = joinSubqueries(select.getWhere(), input, depth);
+        Relation joined = TableSubqueries.joinTables(
+                context, select.getWhere(), joinSubqueries(select.getWhere(), input, depth), this::findTableColumns);
         return context.locateErrors(select, () -> new SelectBinder(context, select, joined).bindSelect());
     }
 
@@ -284,10 +285,8 @@ final class RelationBinder {
                     snapshot.getPeriod(),
                     "FOR SYSTEM_TIME AS OF must name the event time; " + input.describeEventTime());
         }
-        if (!(SqlNodes.unwrapCall(right, SqlKind.SNAPSHOT) instanceof SqlIdentifier name
-                && findCommonTable(name) == null
-                && findView(name) == null
-                && resolveTable(name) instanceof ReferenceTable table)) {
+        ReferenceTable table = findReferenceTable(SqlNodes.unwrapCall(right, SqlKind.SNAPSHOT));
+        if (table == null) {
             if (right instanceof SqlSnapshot) {
                 throw context.createUnsupportedError(
                         right, "FOR SYSTEM_TIME AS OF applies to a reference table; use ASOF JOIN for a stream");
@@ -299,15 +298,35 @@ final class RelationBinder {
                     join.getJoinTypeNode(),
                     "a reference table is always joined as of the event time; use JOIN or LEFT JOIN");
         }
-        boolean outer = join.getJoinType() == JoinType.LEFT;
-        NameScope scope = new NameScope(table.columns().stream()
+        NameScope scope = createTableScope(table, join.getJoinType() == JoinType.LEFT);
+        return new JoinBinder(context, input, table, applyRightAlias(scope, join)).bindJoin(join);
+    }
+
+    private @Nullable ReferenceTable findReferenceTable(SqlNode node) {
+        return node instanceof SqlIdentifier name
+                        && findCommonTable(name) == null
+                        && findView(name) == null
+                        && resolveTable(name) instanceof ReferenceTable table
+                ? table
+                : null;
+    }
+
+    private TableSubqueries.@Nullable TableColumns findTableColumns(SqlNode item) {
+        ReferenceTable table = findReferenceTable(SqlNodes.unwrapCall(item, SqlKind.AS));
+        if (table == null) {
+            return null;
+        }
+        NameScope scope = createTableScope(table, false);
+        return new TableSubqueries.TableColumns(table, item.getKind() == SqlKind.AS ? applyAlias(scope, (SqlCall) item) : scope);
+    }
+
+    private NameScope createTableScope(ReferenceTable table, boolean outer) {
+        return new NameScope(table.columns().stream()
                 .map(column -> new NameScope.Field(
                         table.name(),
                         column.name(),
                         context.createColumn(column.name(), column.type(), outer || column.nullable())))
                 .toList());
-        NameScope aliased = applyRightAlias(scope, join);
-        return new JoinBinder(context, join, input, table, aliased).bindJoin();
     }
 
     private NameScope applyRightAlias(NameScope scope, SqlJoin join) {

@@ -208,6 +208,9 @@ final class StreamJoinBinder {
     /** The whole clause is applied after the join in any case. */
     private void bindWhere(SqlNode where, ExpressionBinder binder) {
         for (SqlNode conjunct : SqlNodes.flattenCalls(where, SqlKind.AND)) {
+            if (TableSubqueries.containsPredicate(conjunct)) {
+                continue;
+            }
             try {
                 for (Expression term : Expressions.splitConjuncts(binder.bindCondition(conjunct))) {
                     if (!tryAddBoundOrKey(term)

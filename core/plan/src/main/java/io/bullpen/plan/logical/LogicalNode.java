@@ -18,6 +18,7 @@ public sealed interface LogicalNode
                 FilterNode,
                 ProjectNode,
                 LookupJoinNode,
+                TableJoinNode,
                 OverNode,
                 WindowAggregateNode,
                 GapFillNode,

@@ -45,8 +45,9 @@ public record LogicalPlan(
     }
 
     public List<ReferenceTable> listReferenceTables() {
-        return listNodes(LookupJoinNode.class).stream()
-                .map(LookupJoinNode::table)
+        return Stream.concat(
+                        listNodes(LookupJoinNode.class).stream().map(LookupJoinNode::table),
+                        listNodes(TableJoinNode.class).stream().map(TableJoinNode::table))
                 .distinct()
                 .toList();
     }
@@ -58,6 +59,7 @@ public record LogicalPlan(
                         || node instanceof FilterNode
                         || node instanceof ProjectNode
                         || node instanceof LookupJoinNode
+                        || node instanceof TableJoinNode
                         || node instanceof UnionNode);
     }
 
@@ -107,10 +109,13 @@ public record LogicalPlan(
 
     /** Returns this plan with {@code table} in each join of the reference table {@code name}. */
     public LogicalPlan replaceReference(String name, ReferenceTable table) {
-        return mapNodes(node ->
-                node instanceof LookupJoinNode join && join.table().name().equals(name)
-                        ? new LookupJoinNode(join.input(), table, join.keys(), join.columnNames(), join.outer())
-                        : node);
+        return mapNodes(node -> switch (node) {
+            case LookupJoinNode join
+            when join.table().name().equals(name) ->
+                new LookupJoinNode(join.input(), table, join.keys(), join.columnNames(), join.outer());
+            case TableJoinNode join when join.table().name().equals(name) -> join.withTable(table);
+            default -> node;
+        });
     }
 
     private LogicalPlan mapNodes(UnaryOperator<LogicalNode> mapper) {

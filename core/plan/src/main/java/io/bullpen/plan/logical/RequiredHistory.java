@@ -103,7 +103,7 @@ public final class RequiredHistory {
                     UnionNode _,
                     FilterNode _,
                     ProjectNode _,
-                    LookupJoinNode _,
+                    LookupJoinNode _, TableJoinNode _,
                     WindowAggregateNode _,
                     RowTopNNode _,
                     WindowTopNNode _ -> 0;
@@ -169,7 +169,7 @@ public final class RequiredHistory {
                         .reduce(Age::uniteWith)
                         .orElseThrow();
             case StreamJoinNode join -> boundJoinedAge(name, join);
-            case FilterNode _, LookupJoinNode _, OverNode _, GapFillNode _, WindowTopNNode _ ->
+            case FilterNode _, LookupJoinNode _, TableJoinNode _, OverNode _, GapFillNode _, WindowTopNNode _ ->
                 boundColumnAge(name, node.getInputs().getFirst());
         };
     }

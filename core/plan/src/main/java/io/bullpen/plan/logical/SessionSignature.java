@@ -76,6 +76,9 @@ public final class SessionSignature {
                     .map(NamedExpression::toReference)
                     .collect(Collectors.toSet());
         }
+        if (node instanceof TableJoinNode join) {
+            columns.add(join.getMatchedColumn());
+        }
         if (node instanceof GapFillNode fill) {
             fill.carried().stream()
                     .filter(column -> Expressions.canFail(column.expression(), columns))

@@ -1,5 +1,6 @@
 package io.bullpen.plan.physical;
 
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Call;
@@ -277,7 +278,7 @@ public sealed interface PhysicalOperator {
     record RowNumber(List<Expression> keys, List<Expression> sortValues, ColumnReference rank)
             implements PhysicalOperator {}
 
-    /** Has several inputs, whose column names may collide, so it gives new names to all columns that it passes on. */
+    /** Has several inputs, whose column names may collide, or repeats rows. It gives new names to all columns that it passes on. */
     sealed interface Combining extends PhysicalOperator {
         /** Is among the columns of each input. */
         ColumnReference INPUT_INDEX = new ColumnReference("$input_index", SqlType.INT);
@@ -293,6 +294,27 @@ public sealed interface PhysicalOperator {
         @Override
         public Combining withInputColumns(List<List<NamedExpression>> newInputColumns) {
             return new Union(newInputColumns);
+        }
+    }
+
+    /**
+     * Has the meaning of the logical table join, but keeps a pair whose condition is an error, with that error in {@code matched}.
+     * It has one input, requires no grouping or order, and provides no order.
+     *
+     * @param columns name the columns of the table
+     * @param condition reads those and the input
+     */
+    record TableJoin(
+            List<List<NamedExpression>> inputColumns,
+            TableSearch search,
+            List<ColumnReference> columns,
+            Expression condition,
+            TableJoinNode.Kind kind,
+            ColumnReference matched)
+            implements Combining {
+        @Override
+        public Combining withInputColumns(List<List<NamedExpression>> newInputColumns) {
+            return new TableJoin(newInputColumns, search, columns, condition, kind, matched);
         }
     }
 

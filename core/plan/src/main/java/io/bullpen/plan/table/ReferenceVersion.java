@@ -128,6 +128,21 @@ public final class ReferenceVersion implements ReferenceRows {
         }
     }
 
+    /**
+     * Returns an index that all readers share while one of them refers to it. Building it may wait for another thread.
+     *
+     * @param previous the caller's last index of {@code columns}, if any, which spares a lagging reader a complete build
+     */
+    public SecondaryIndex getIndex(SecondaryIndex.Columns columns, @Nullable SecondaryIndex previous) {
+        return writer.indexCaches
+                .computeIfAbsent(columns, _ -> new SecondaryIndex.Cache())
+                .getIndex(this, columns, previous);
+    }
+
+    RowArrays getArrays() {
+        return arrays;
+    }
+
     /** Returns true if {@code row} belongs to this version. Any index over the storage serves all versions through this test. */
     public boolean containsRow(int row) {
         if (row < bounds.firstRow() || row >= bounds.endRow() || arrays.isTombstone(row)) {

@@ -1,5 +1,7 @@
 package io.bullpen.plan.table;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.bullpen.data.Hashing;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
@@ -19,6 +21,7 @@ public final class ReferenceWriter {
     private static final int MAX_SCRATCH_BYTES = 1 << 16;
 
     final Object storageId = new Object();
+    final Map<SecondaryIndex.Columns, SecondaryIndex.Cache> indexCaches = new ConcurrentHashMap<>();
 
     private final RowLayout layout;
     private final RowArrays arrays;

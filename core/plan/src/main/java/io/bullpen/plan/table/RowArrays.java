@@ -135,7 +135,7 @@ final class RowArrays {
                 return 0;
             }
             int row = getHash(slot) == hash ? findRowBefore((int) slot, endRow) : 0;
-            if (row != 0 && hasKey(row, keys, probeRow)) {
+            if (row != 0 && hasValues(row, layout.keyColumns, keys, probeRow)) {
                 return row;
             }
         }
@@ -259,10 +259,31 @@ final class RowArrays {
         }
     }
 
-    private boolean hasKey(int row, Vector[] keys, int probeRow) {
+    /** Returns the word of a value, or the hash of a string. */
+    long hashValue(int row, int column) {
+        long word = getWord(row, column);
+        return layout.types[column].kind() == TypeKind.VARCHAR
+                ? Hashing.hashBytes(
+                        stringBytes[column], stringOffsets[column][(int) word], getStringLength(column, (int) word))
+                : word;
+    }
+
+    /** Requires that {@code columns} are not NULL, and exclude a whole primary key, whose equal strings can have different codes. */
+    boolean haveEqualValues(int row, int otherRow, int[] columns) {
+        for (int column : columns) {
+            if (getWord(row, column) != getWord(otherRow, column)
+                    || getHighWord(row, column) != getHighWord(otherRow, column)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns true if the {@code columns} of {@code row}, which are not NULL, equal {@code probeRow} of {@code keys}. */
+    boolean hasValues(int row, int[] columns, Vector[] keys, int probeRow) {
         for (int index = 0; index < keys.length; index++) {
             Vector key = keys[index];
-            int column = layout.keyColumns[index];
+            int column = columns[index];
             long word = key.getWords()[probeRow];
             if (key.getMark(probeRow) != Vector.PRESENT) {
                 return false;

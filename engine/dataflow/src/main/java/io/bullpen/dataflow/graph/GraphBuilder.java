@@ -216,6 +216,7 @@ final class GraphBuilder {
                     PhysicalOperator.RowWise _,
                     PhysicalOperator.Exchange _,
                     PhysicalOperator.Union _,
+                    PhysicalOperator.TableJoin _,
                     PhysicalOperator.RowNumber _ -> {}
         }
         QueryPath path = node.inputIds().stream()

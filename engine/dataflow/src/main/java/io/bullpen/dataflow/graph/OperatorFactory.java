@@ -1,5 +1,9 @@
 package io.bullpen.dataflow.graph;
 
+import java.util.function.Supplier;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.ReferenceVersion;
+import io.bullpen.runtime.stateless.TableJoinOperator;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.output.DownstreamQueries;
 import io.bullpen.dataflow.graph.output.OutputCollector;
@@ -58,6 +62,12 @@ final class OperatorFactory {
         ExpressionScope scope = input.getScope();
         return switch (node.operator()) {
             case PhysicalOperator.RowWise plan -> createFilter(node, plan, fragment, input, downstream);
+            case PhysicalOperator.TableJoin join ->
+                new TableJoinOperator(
+                        join,
+                        bindVersions(join.search().table(), fragment.getStages().getStage(input.getStageIndex())),
+                        scope,
+                        downstream);
             case PhysicalOperator.RowNumber numbering -> new RowNumberOperator(numbering, scope, downstream);
             case PhysicalOperator.PaneAggregate pane ->
                 new PaneAggregateOperator(pane, shareKeyTable(input, pane.keys()), scope, downstream);
@@ -140,9 +150,13 @@ final class OperatorFactory {
 
     private Operator createJoin(
             PhysicalOperator.LookupJoin join, Stage stage, ExpressionScope input, ExpressionScope output) {
-        String name = join.table().name();
+        return FilterOperator.ofJoin(join, bindVersions(join.table(), stage), input, output);
+    }
+
+    private Supplier<ReferenceVersion> bindVersions(ReferenceTable table, Stage stage) {
+        String name = table.name();
         ReferenceRows rows = Objects.requireNonNull(referenceRows.get(name), "referenceRows has no table " + name);
-        return FilterOperator.ofJoin(join, () -> rows.getVersion(stage.getStep().getVersionNanos()), input, output);
+        return () -> rows.getVersion(stage.getStep().getVersionNanos());
     }
 
     /** Adds the columns of {@code join} to {@code scope}. The operator that would remove rows gets no input. */

@@ -51,6 +51,23 @@ class RandomQueryTest {
         compareWithDuckDb(seed, generator, queriesByName);
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void searchesTheReferenceTable(int seed) throws SQLException {
+        RandomWorkload generator =
+                new RandomWorkload(seed, seed % 2 == 0 ? WorkloadProfile.PORTABLE : WorkloadProfile.FULL);
+        Map<String, RandomQuery> queriesByName = new LinkedHashMap<>();
+        while (queriesByName.size() < QUERY_COUNT / 2) {
+            queriesByName.put("query_" + queriesByName.size(), generator.generateTableSearch());
+        }
+        if (seed % 2 == 0) {
+            compareWithDuckDb(seed, generator, queriesByName);
+        } else {
+            new GraphScenario(createWorkload(seed, generator, queriesByName, ROW_COUNT), new Random(Hashing.mixWord(seed)))
+                    .checkEngineOutput();
+        }
+    }
+
     private static void compareWithDuckDb(int seed, RandomWorkload generator, Map<String, RandomQuery> queriesByName)
             throws SQLException {
         GraphWorkload workload = createWorkload(seed, generator, queriesByName, ROW_COUNT);

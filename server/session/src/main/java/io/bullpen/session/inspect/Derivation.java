@@ -14,6 +14,7 @@ import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.OverNode;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.RowTopNNode;
@@ -103,7 +104,7 @@ record Derivation(LogicalNode node, List<Span> spans) {
                                 topN.function()),
                         rows.spans);
             }
-            case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, UnionNode _ ->
+            case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, TableJoinNode _, UnionNode _ ->
                 new Derivation(node, List.of());
         };
     }

@@ -16,6 +16,7 @@ import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.OverNode;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.ScanNode;
@@ -73,7 +74,7 @@ final class RowSet {
             case ScanNode _,
                     FilterNode _,
                     ProjectNode _,
-                    LookupJoinNode _,
+                    LookupJoinNode _, TableJoinNode _,
                     GapFillNode _,
                     TopNNode _,
                     UnionNode _,

@@ -18,6 +18,7 @@ import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.OverNode;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.RequiredHistory;
@@ -89,7 +90,7 @@ record HistorySearch(Replay replay, @Nullable QueryEntry origin) {
             case ScanNode _,
                     FilterNode _,
                     ProjectNode _,
-                    LookupJoinNode _,
+                    LookupJoinNode _, TableJoinNode _,
                     WindowAggregateNode _,
                     GapFillNode _,
                     TopNNode _,

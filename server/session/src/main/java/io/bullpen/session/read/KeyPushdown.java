@@ -13,6 +13,7 @@ import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.OverNode;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.ScanNode;
@@ -85,7 +86,7 @@ public final class KeyPushdown {
     /** Returns the key of a scan or keyed operator, over its output. */
     public static List<Expression> listKeys(LogicalNode base) {
         return switch (base) {
-            case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, UnionNode _ -> List.of();
+            case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, TableJoinNode _, UnionNode _ -> List.of();
             case WindowAggregateNode aggregate -> NamedExpression.toReferences(aggregate.keys());
             case SessionAggregateNode sessions -> NamedExpression.toReferences(sessions.keys());
             case OverNode _, GapFillNode _, TopNNode _, StreamJoinNode _ ->
@@ -103,6 +104,8 @@ public final class KeyPushdown {
             columns.stream()
                     .filter(column -> !(node instanceof LookupJoinNode join
                             && join.columnNames().contains(column.name())))
+                    .filter(column -> !(node instanceof TableJoinNode join
+                            && join.listAppendedNames().contains(column.name())))
                     .forEach(column -> sources.put(column, column));
         } else {
             List<Expression> keys = listKeys(node);

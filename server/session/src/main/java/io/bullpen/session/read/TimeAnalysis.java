@@ -19,6 +19,7 @@ import io.bullpen.plan.logical.JoinRange;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.OverNode;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.RequiredHistory;
@@ -126,7 +127,7 @@ public final class TimeAnalysis {
             case StreamJoinNode join when join.outer() -> inputs.getFirst();
             case ScanNode _,
                     ProjectNode _,
-                    LookupJoinNode _,
+                    LookupJoinNode _, TableJoinNode _,
                     OverNode _,
                     WindowAggregateNode _,
                     SessionAggregateNode _,
@@ -179,7 +180,7 @@ public final class TimeAnalysis {
                         : left.plus(new TimeRange(range.lowerNanos(), range.upperNanos()))
                                 .intersect(new TimeRange(Long.MIN_VALUE, 0));
             }
-            case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, UnionNode _, OverNode _, WindowTopNNode _ ->
+            case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, TableJoinNode _, UnionNode _, OverNode _, WindowTopNNode _ ->
                 TimeRange.ZERO;
         };
     }
@@ -352,7 +353,7 @@ public final class TimeAnalysis {
                         .reduce(TimeRange.EMPTY, TimeRange::span);
             // The input of a join that lacks the column does not bound it.
             case FilterNode _,
-                    LookupJoinNode _,
+                    LookupJoinNode _, TableJoinNode _,
                     OverNode _,
                     GapFillNode _,
                     RowTopNNode _,

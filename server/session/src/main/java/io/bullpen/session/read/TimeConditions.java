@@ -18,6 +18,7 @@ import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.OverNode;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.RowTopNNode;
@@ -196,7 +197,7 @@ public final class TimeConditions {
                         List.of(),
                         over.calls().stream().map(OverCall::aggregate).toList());
             case GapFillNode fill -> fill.carried();
-            case FilterNode _, LookupJoinNode _, WindowTopNNode _, UnionNode _, StreamJoinNode _ -> List.of();
+            case FilterNode _, LookupJoinNode _, TableJoinNode _, WindowTopNNode _, UnionNode _, StreamJoinNode _ -> List.of();
         };
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.reference.encoding;
 
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.data.Hashing;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.SqlType;
@@ -40,7 +41,7 @@ public final class ResultPartitioner {
         keys = nodes.isEmpty() ? List.of() : nodes.getLast().keys();
         partitionCount = query.partitionCount();
         boolean combinesInputs =
-                nodes.stream().anyMatch(keyed -> keyed.node().getInputs().size() > 1);
+                query.plan().listNodes().stream().anyMatch(node -> node.getInputs().size() > 1 || node instanceof TableJoinNode);
         int keyIndex = IntStream.range(0, keys.size())
                 .filter(index -> !combinesInputs
                         && isPartitioningColumn(keys.get(index), nodes.getLast().input()))

@@ -6,6 +6,7 @@ import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.OverNode;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.RowTopNNode;
@@ -42,7 +43,7 @@ public record KeyedNode(LogicalNode node, LogicalNode input, List<Expression> ke
                 case StreamJoinNode join -> keyedNodes.add(new KeyedNode(node, join.left(), join.leftKeys()));
                 case UnionNode union ->
                     keyedNodes.add(new KeyedNode(node, union.inputs().getFirst(), List.of()));
-                case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, GapFillNode _ -> {}
+                case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, TableJoinNode _, GapFillNode _ -> {}
             }
         }
         return keyedNodes;

@@ -1,5 +1,8 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.reference.expression.BoxedValues;
+import java.util.TreeSet;
+import java.util.SortedSet;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.table.ReferenceTable;
@@ -50,6 +53,25 @@ final class ReferenceHistory {
         return version == null ? null : version.row();
     }
 
+    /** Returns the primary keys of the rows that have ever had each value of {@code columns}, unless that contains a NULL. */
+    Map<List<@Nullable Object>, SortedSet<List<@Nullable Object>>> groupPrimaryKeys(List<Integer> columns) {
+        Map<List<@Nullable Object>, SortedSet<List<@Nullable Object>>> groups = new HashMap<>();
+        latestVersions.forEach((primaryKey, latest) -> {
+            for (Version version = latest; version != null; version = version.previous()) {
+                if (version.row() != null) {
+                    groups.computeIfAbsent(extractColumns(version.row(), columns), _ -> new TreeSet<>(BoxedValues::compareKeys))
+                            .add(primaryKey);
+                }
+            }
+        });
+        groups.keySet().removeIf(key -> key.contains(null));
+        return groups;
+    }
+
+    static List<@Nullable Object> extractColumns(@Nullable Object[] row, List<Integer> columns) {
+        return Arrays.asList(columns.stream().map(index -> row[index]).toArray());
+    }
+
     private @Nullable Object[] parseRow(List<@Nullable String> texts) {
         @Nullable Object[] row = new Object[texts.size()];
         for (int index = 0; index < row.length; index++) {
@@ -60,7 +82,6 @@ final class ReferenceHistory {
     }
 
     private List<@Nullable Object> extractKey(@Nullable Object[] row) {
-        return Arrays.asList(
-                table.primaryKeyIndexes().stream().map(index -> row[index]).toArray());
+        return extractColumns(row, table.primaryKeyIndexes());
     }
 }

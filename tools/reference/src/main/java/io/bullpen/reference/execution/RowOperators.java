@@ -1,5 +1,7 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Column;
 import io.bullpen.data.EvaluationError;
@@ -71,6 +73,7 @@ final class RowOperators {
             case FilterNode filter -> createFilter(filter);
             case ProjectNode project -> createProject(project);
             case LookupJoinNode join -> createJoin(join);
+            case TableJoinNode join -> new TableJoin(join, getHistory(join.table()));
             case OverNode over -> new FrameAggregation(over, createInterpreter(over.input()), parallelism);
             case WindowAggregateNode aggregate ->
                 new GroupAggregation(
@@ -172,10 +175,14 @@ final class RowOperators {
                 rows.forEach(row -> output.addRow(row.withValues(Evaluator.evaluateAll(columns, row.values()))));
     }
 
+    private ReferenceHistory getHistory(ReferenceTable table) {
+        return histories.computeIfAbsent(
+                table.name(), name -> new ReferenceHistory(Objects.requireNonNull(references.get(name), name)));
+    }
+
     private RowOperator createJoin(LookupJoinNode join) {
         List<Evaluator> keys = createInterpreter(join.input()).bindExpressions(join.keys());
-        ReferenceHistory history = histories.computeIfAbsent(
-                join.table().name(), name -> new ReferenceHistory(Objects.requireNonNull(references.get(name), name)));
+        ReferenceHistory history = getHistory(join.table());
         @Nullable Object[] nulls = new Object[join.columnNames().size()];
         return (rows, _, output) -> rows.forEach(row -> {
             @Nullable Object[] key = Evaluator.evaluateAll(keys, row.values());
@@ -208,6 +215,7 @@ final class RowOperators {
             case FilterNode filter -> streamColumnNames(filter.input());
             case ProjectNode project -> project.columns().stream().map(NamedExpression::name);
             case LookupJoinNode join -> Stream.concat(streamColumnNames(join.input()), join.columnNames().stream());
+            case TableJoinNode join -> Stream.concat(streamColumnNames(join.input()), join.listAppendedNames().stream());
             case OverNode over ->
                 Stream.concat(
                         streamColumnNames(over.input()),

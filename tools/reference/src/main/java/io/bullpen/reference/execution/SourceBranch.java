@@ -10,6 +10,7 @@ import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.OverNode;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.ScanNode;
@@ -72,7 +73,7 @@ record SourceBranch(LogicalNode input, List<Expression> keys) {
                                                 .get(join.leftKeys().indexOf(key)))
                                         .toList(),
                                 branches);
-            case ScanNode _, LookupJoinNode _, SessionAggregateNode _, GapFillNode _, TopNNode _ -> false;
+            case ScanNode _, LookupJoinNode _, TableJoinNode _, SessionAggregateNode _, GapFillNode _, TopNNode _ -> false;
         };
     }
 
@@ -95,6 +96,7 @@ record SourceBranch(LogicalNode input, List<Expression> keys) {
                     SessionAggregateNode _,
                     GapFillNode _,
                     TopNNode _,
+                    TableJoinNode _,
                     UnionNode _,
                     StreamJoinNode _ -> false;
         };

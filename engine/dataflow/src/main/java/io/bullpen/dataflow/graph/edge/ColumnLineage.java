@@ -68,6 +68,10 @@ public record ColumnLineage(
                 combining
                         .inputColumns()
                         .forEach(columns -> columns.forEach(column -> computed.add(column.toReference())));
+                if (combining instanceof PhysicalOperator.TableJoin join) {
+                    computed.add(join.matched());
+                    computed.addAll(join.columns());
+                }
                 return new ColumnLineage(computed, Set.of(), null, table);
             }
             case PhysicalOperator.Scan _,
