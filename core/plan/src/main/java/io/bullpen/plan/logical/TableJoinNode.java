@@ -44,6 +44,11 @@ public record TableJoinNode(
         return new TableJoinNode(inputs.getFirst(), table, keyColumns, keys, columnNames, condition, kind, matchedName);
     }
 
+    @Override
+    public TimeRequirements getTimeRequirements() {
+        return TimeRequirements.MERGED_INPUTS;
+    }
+
     public TableJoinNode withTable(ReferenceTable newTable) {
         return new TableJoinNode(input, newTable, keyColumns, keys, columnNames, condition, kind, matchedName);
     }

@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param windows the windows at whose ends results become final, in the order in which rows pass them
  * @param frames the frames from which a result is computed for each row
- * @param mergesInputs true if a node brings the rows of several inputs into one event order
+ * @param mergesInputs true if a node brings the rows of several inputs, or its matches in a reference table, into one event order
  * @param idleNanos how long a key without further rows still has results, beyond the ends of its {@code windows}
  */
 public record TimeRequirements(List<Window> windows, List<Frame> frames, boolean mergesInputs, long idleNanos) {
