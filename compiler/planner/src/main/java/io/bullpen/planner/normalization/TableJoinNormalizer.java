@@ -63,6 +63,8 @@ final class TableJoinNormalizer {
         for (ColumnReference logical : input.bindings().listColumns()) {
             bindings.bindColumn(logical.name(), addColumn(input.bindings().inlineColumns(logical)));
         }
+        // EXPLAIN RESULT reads the position of the source row after the join.
+        bindings.bindColumn(PhysicalOperator.SEQUENCE.name(), addColumn(input.bindings().inlineColumns(PhysicalOperator.SEQUENCE)));
         boolean testsExistence = join.kind() == TableJoinNode.Kind.EXISTS;
         for (int index = 0; index < tableColumns.size(); index++) {
             ColumnReference column = tableColumns.get(index);

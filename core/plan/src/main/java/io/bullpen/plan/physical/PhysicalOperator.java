@@ -299,7 +299,7 @@ public sealed interface PhysicalOperator {
 
     /**
      * Has the meaning of the logical table join, but keeps a pair whose condition is an error, with that error in {@code matched}.
-     * It has one input, requires no grouping or order, and provides no order.
+     * It has one input, requires no grouping or order, and provides no order. It also passes on input columns under their own names.
      *
      * @param columns name the columns of the table
      * @param condition reads those and the input
