@@ -49,6 +49,8 @@ One file per design decision, with the options, their measurements and the wrong
 - [Window state as immutable segments](window-segments.md)
 - [Sliding windows with constant work per slide](sliding-windows.md)
 - [Forming fewer pairs in interval joins](join-pairs.md)
+- [Joins of streams on the state store, and aggregates without pairs](joins-in-logs.md)
+- [Large reference tables that change often](reference-tables.md)
 
 ## Coordination
 

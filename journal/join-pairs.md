@@ -43,9 +43,4 @@ I did not find the cause of the peaks above 2 s. The two mechanisms were not tim
 The 300 queries of `workloads/quotes/generate.py` with seed 1 read about 600,000 events/s on six threads, in one profiled run whose verification did not finish.
 `runtime/join` had 53% of the samples, and the search for pairs under 3%. At 60,000 events/s, all rows of its 44 interval joins equalled the reference.
 
-1. **Interning keys has 26%.** Twelve joins have the keys (symbol, price), which rarely repeat. Each compaction also discards the key table's strings and capacity.
-   For short intervals, the shared join with the equality as two inequalities is probably cheaper. That needs a cost model, which still assumes that a join halves its input.
-2. **An aggregate over a join still forms its pairs,** although only for the left rows that pass its filter. For a trailing interval, the join could emit one row per left row with the
-   count, sum and extremes of expressions of the right side, from prefix sums beside `SummaryTree`. The planner must split each call into its sides, which is exact
-   only for integers and decimals that cannot overflow.
-3. One consumer without a usable condition makes a shared join form all pairs, and a hot key's pairs stay on one thread.
+Interning the keys (symbol, price) had 26%, and an aggregate over a join still formed its pairs. [A later entry](joins-in-logs.md) addresses both.

@@ -1,6 +1,5 @@
 package io.bullpen.planner;
 
-import io.bullpen.plan.table.SecondaryIndex;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
@@ -24,6 +23,7 @@ import io.bullpen.plan.physical.SessionStarts;
 import io.bullpen.plan.physical.Slicing;
 import io.bullpen.plan.physical.TopRows;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.SecondaryIndex;
 import io.bullpen.planner.normalization.GroupKeys;
 import io.bullpen.planner.normalization.Segment;
 import java.time.Duration;
@@ -254,7 +254,10 @@ final class OperatorFormatter {
                         formatExpressions(join.search().keys()),
                         index.rangeColumn() == SecondaryIndex.Columns.NO_RANGE
                                 ? ""
-                                : " range=" + table.columns().get(index.rangeColumn()).name(),
+                                : " range="
+                                        + table.columns()
+                                                .get(index.rangeColumn())
+                                                .name(),
                         formatExpression(join.condition()));
     }
 

@@ -274,7 +274,8 @@ public final class CostModel {
                                 Objects.requireNonNull(output.groups()).keys(), input, share);
             case PhysicalOperator.PaneAggregate _, PhysicalOperator.WindowMerge _ ->
                 (inputRows + outputRows) * rowNanos;
-            case PhysicalOperator.Join _, PhysicalOperator.TableJoin _ -> inputRows * rowNanos + outputRows * PAIR_NANOS;
+            case PhysicalOperator.Join _, PhysicalOperator.TableJoin _ ->
+                inputRows * rowNanos + outputRows * PAIR_NANOS;
             case PhysicalOperator.Scan _,
                     PhysicalOperator.Union _,
                     PhysicalOperator.RowWise _,

@@ -1,6 +1,5 @@
 package io.bullpen.planner.normalization;
 
-import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateCall;
@@ -25,6 +24,7 @@ import io.bullpen.plan.logical.RowTopNNode;
 import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.plan.logical.SessionAggregateNode;
 import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.UnionNode;
 import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.logical.WindowStarts;

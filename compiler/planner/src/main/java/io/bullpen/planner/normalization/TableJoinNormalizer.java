@@ -46,9 +46,15 @@ final class TableJoinNormalizer {
         keys = input.bindings().resolveExpressions(join.keys());
         pipeline = input.pipeline().addErrorFilter(keys.stream(), input.fallibleColumns());
         String searchName = Digest.createName(
-                "table_search", input.name(), pipeline.listOperators(), join.table().name(), join.keyColumns(), keys);
+                "table_search",
+                input.name(),
+                pipeline.listOperators(),
+                join.table().name(),
+                join.keyColumns(),
+                keys);
         tableColumns = join.table().columns().stream()
-                .map(column -> new ColumnReference(Digest.createName("found", searchName, column.name()), column.type()))
+                .map(column ->
+                        new ColumnReference(Digest.createName("found", searchName, column.name()), column.type()))
                 .toList();
         Map<Expression, Expression> renamed = new HashMap<>();
         for (ColumnReference column : tableColumns) {
@@ -64,11 +70,13 @@ final class TableJoinNormalizer {
             bindings.bindColumn(logical.name(), addColumn(input.bindings().inlineColumns(logical)));
         }
         // EXPLAIN RESULT reads the position of the source row after the join.
-        bindings.bindColumn(PhysicalOperator.SEQUENCE.name(), addColumn(input.bindings().inlineColumns(PhysicalOperator.SEQUENCE)));
+        bindings.bindColumn(
+                PhysicalOperator.SEQUENCE.name(), addColumn(input.bindings().inlineColumns(PhysicalOperator.SEQUENCE)));
         boolean testsExistence = join.kind() == TableJoinNode.Kind.EXISTS;
         for (int index = 0; index < tableColumns.size(); index++) {
             ColumnReference column = tableColumns.get(index);
-            bindings.bindColumn(join.columnNames().get(index), testsExistence ? new Literal(null, column.type()) : column);
+            bindings.bindColumn(
+                    join.columnNames().get(index), testsExistence ? new Literal(null, column.type()) : column);
         }
         var matched = new ColumnReference(Digest.createName("matched", name), SqlType.BOOLEAN);
         bindings.bindColumn(join.matchedName(), matched);
@@ -80,22 +88,30 @@ final class TableJoinNormalizer {
         List<SortKey> tieBreakers = new ArrayList<>();
         input.listOrderKeys().forEach(key -> tieBreakers.add(key.withExpression(addColumn(key.expression()))));
         if (!testsExistence) {
-            join.table().primaryKeyIndexes().forEach(index -> tieBreakers.add(SortKey.ofAscending(tableColumns.get(index))));
+            join.table()
+                    .primaryKeyIndexes()
+                    .forEach(index -> tieBreakers.add(SortKey.ofAscending(tableColumns.get(index))));
         }
         Routing routing = input.provided().routing();
-        var provided = new StreamProperties(routing == null ? null : routing.withKeys(addColumns(routing.keys())), null);
+        var provided =
+                new StreamProperties(routing == null ? null : routing.withKeys(addColumns(routing.keys())), null);
         List<Expression> resultKeys = addColumns(input.keys());
         valuesByColumn.put(PhysicalOperator.SEQUENCE, Literal.of(-1, SqlType.BIGINT));
         List<NamedExpression> columns = valuesByColumn.entrySet().stream()
                 .map(column -> new NamedExpression(column.getKey().name(), column.getValue()))
                 .toList();
-        var operator = new PhysicalOperator.TableJoin(List.of(columns), search, tableColumns, condition, join.kind(), matched);
+        var operator =
+                new PhysicalOperator.TableJoin(List.of(columns), search, tableColumns, condition, join.kind(), matched);
         var branch = new Segment.Branch(
-                input.table(), input.segments(), new Segment.Input(pipeline, List.of(), new Routing.ByHash(List.of()), null));
+                input.table(),
+                input.segments(),
+                new Segment.Input(pipeline, List.of(), new Routing.ByHash(List.of()), null));
         return new NormalizedRows(
                 input.table(),
                 List.of(new Segment.Combination(List.of(branch), stateIds.apply(name), operator, provided)),
-                testsExistence ? RowPipeline.EMPTY : RowPipeline.EMPTY.addErrorFilter(Stream.of(matched), fallibleColumns),
+                testsExistence
+                        ? RowPipeline.EMPTY
+                        : RowPipeline.EMPTY.addErrorFilter(Stream.of(matched), fallibleColumns),
                 name,
                 bindings,
                 fallibleColumns,
@@ -168,7 +184,8 @@ final class TableJoinNormalizer {
         boolean widens = switch (type.kind()) {
             case DOUBLE -> isExact;
             case INT, BIGINT, DECIMAL -> isExact && type.scale() >= source.scale();
-            case TIMESTAMP -> source.kind() == TypeKind.TIMESTAMP && type.getResolutionNanos() <= source.getResolutionNanos();
+            case TIMESTAMP ->
+                source.kind() == TypeKind.TIMESTAMP && type.getResolutionNanos() <= source.getResolutionNanos();
             default -> false;
         };
         return widens ? arguments.getFirst() : expression;
@@ -179,7 +196,9 @@ final class TableJoinNormalizer {
     }
 
     private List<Expression> addColumns(List<Expression> values) {
-        return values.stream().map(value -> value instanceof Literal ? value : addColumn(value)).toList();
+        return values.stream()
+                .map(value -> value instanceof Literal ? value : addColumn(value))
+                .toList();
     }
 
     private ColumnReference addColumn(Expression value) {

@@ -176,7 +176,10 @@ public final class DemandPushdown {
                         ? Domain.ALL
                         : output.restrictBy(filter.predicate());
             case PhysicalOperator.ErrorFilter _, PhysicalOperator.Output _, PhysicalOperator.Scan _ -> Domain.ALL;
-            case PhysicalOperator.Exchange _, PhysicalOperator.Union _, PhysicalOperator.TableJoin _, PhysicalOperator.TileSort _ -> output;
+            case PhysicalOperator.Exchange _,
+                    PhysicalOperator.Union _,
+                    PhysicalOperator.TableJoin _,
+                    PhysicalOperator.TileSort _ -> output;
             case PhysicalOperator.Join join -> output.retainColumns(join.keys()::contains);
             case PhysicalOperator.LookupJoin join ->
                 output.retainColumns(column -> !RowPipeline.listColumns(join).contains(column));

@@ -252,14 +252,16 @@ final class ExpressionBinder {
 
     private Expression bindIn(SqlCall call) {
         if (!(call.operand(1) instanceof SqlNodeList candidates)) {
-            return Optional.ofNullable(context.findSubqueryValue(call)).orElseThrow(() -> createSubqueryError(call.operand(1)));
+            return Optional.ofNullable(context.findSubqueryValue(call))
+                    .orElseThrow(() -> createSubqueryError(call.operand(1)));
         }
         return Conditions.buildIn(bindExpression(call.operand(0)), bindExpressions(candidates));
     }
 
     private QueryException createSubqueryError(SqlNode node) {
         return context.createUnsupportedError(
-                node, "a subquery is supported only in FROM, and in WHERE as EXISTS or IN of a reference table; use JOIN");
+                node,
+                "a subquery is supported only in FROM, and in WHERE as EXISTS or IN of a reference table; use JOIN");
     }
 
     private Expression bindCase(SqlCase call) {

@@ -1,8 +1,5 @@
 package io.bullpen.sql.binder;
 
-import java.util.stream.IntStream;
-import io.bullpen.plan.logical.TableJoinNode.Kind;
-import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.ColumnReference;
@@ -11,6 +8,8 @@ import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.logical.LookupJoinNode;
+import io.bullpen.plan.logical.TableJoinNode;
+import io.bullpen.plan.logical.TableJoinNode.Kind;
 import io.bullpen.plan.table.ReferenceTable;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
@@ -72,7 +72,8 @@ final class JoinBinder {
                         ? bindUsing(input.scope(), tableScope, names, this::addEquality)
                         : addConjuncts(condition, input.scope().appendFields(tableScope.fields())));
         if (!determinesPrimaryKey(condition)) {
-            return input.withNode(buildSearch(condition, outer ? Kind.LEFT : Kind.INNER)).withScope(scope);
+            return input.withNode(buildSearch(condition, outer ? Kind.LEFT : Kind.INNER))
+                    .withScope(scope);
         }
         return applyResiduals(input.withNode(buildLookup(outer)).withScope(scope), residuals, outer, tableColumns);
     }
@@ -88,7 +89,8 @@ final class JoinBinder {
         if (!residuals.isEmpty()) {
             conditions.add(Conditions.buildIsTrue(Expressions.combineConjuncts(residuals)));
         }
-        return new Existence(input.withNode(buildLookup(true)), Conditions.buildConnective(ScalarFunction.AND, conditions));
+        return new Existence(
+                input.withNode(buildLookup(true)), Conditions.buildConnective(ScalarFunction.AND, conditions));
     }
 
     /** Adds the terms of {@code condition}, and returns {@code scope}, in which it is bound. */
@@ -114,7 +116,8 @@ final class JoinBinder {
 
     /** Divides the terms into keys and residuals. Only the primary key has keys, unless the terms do not determine it. */
     private boolean determinesPrimaryKey(SqlNode condition) {
-        List<Expression> primaryKey = table.primaryKeyIndexes().stream().map(columns::get).toList();
+        List<Expression> primaryKey =
+                table.primaryKeyIndexes().stream().map(columns::get).toList();
         divideTerms(primaryKey);
         boolean isDetermined = keysByColumn.size() == primaryKey.size();
         if (!isDetermined) {

@@ -317,7 +317,8 @@ final class RelationBinder {
             return null;
         }
         NameScope scope = createTableScope(table, false);
-        return new TableSubqueries.TableColumns(table, item.getKind() == SqlKind.AS ? applyAlias(scope, (SqlCall) item) : scope);
+        return new TableSubqueries.TableColumns(
+                table, item.getKind() == SqlKind.AS ? applyAlias(scope, (SqlCall) item) : scope);
     }
 
     private NameScope createTableScope(ReferenceTable table, boolean outer) {

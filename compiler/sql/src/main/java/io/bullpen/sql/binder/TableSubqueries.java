@@ -1,6 +1,5 @@
 package io.bullpen.sql.binder;
 
-import java.util.Objects;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
@@ -9,6 +8,7 @@ import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.table.ReferenceTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -35,7 +35,8 @@ final class TableSubqueries {
     /** A subquery with its WHERE clause added to {@code join}. */
     private record Subquery(JoinBinder join, List<Expression> items) {}
 
-    private TableSubqueries(BindingContext context, Relation input, Function<SqlNode, @Nullable TableColumns> tableResolver) {
+    private TableSubqueries(
+            BindingContext context, Relation input, Function<SqlNode, @Nullable TableColumns> tableResolver) {
         this.context = context;
         this.input = input;
         this.tableResolver = tableResolver;
@@ -70,7 +71,8 @@ final class TableSubqueries {
                 case SqlCall call when call.isA(SqlKind.QUERY) -> {}
                 case SqlCall call when isPredicate(call) -> predicates.add(operand);
                 case SqlCall call -> {
-                    boolean positive = operand.positive() && (call.getKind() == SqlKind.AND || call.getKind() == SqlKind.OR);
+                    boolean positive =
+                            operand.positive() && (call.getKind() == SqlKind.AND || call.getKind() == SqlKind.OR);
                     call.getOperandList().reversed().forEach(child -> pending.add(new Operand(child, positive)));
                 }
                 case SqlNodeList list -> list.reversed().forEach(child -> pending.add(new Operand(child, false)));
@@ -95,7 +97,9 @@ final class TableSubqueries {
         }
         if (subquery.items().size() != 1) {
             throw new QueryException(
-                    SqlState.SYNTAX_ERROR, "the subquery has %d columns; select one".formatted(subquery.items().size()));
+                    SqlState.SYNTAX_ERROR,
+                    "the subquery has %d columns; select one"
+                            .formatted(subquery.items().size()));
         }
         Expression value = new ExpressionBinder(context, input.scope()).bindExpression(call.operand(0));
         subquery.join().addEquality(value, subquery.items().getFirst());
@@ -105,7 +109,8 @@ final class TableSubqueries {
         }
         if (context.isNullable(subquery.items().getFirst())) {
             throw context.createUnsupportedError(
-                    query, "one NULL in this subquery would make NOT IN true for no row; use NOT EXISTS, or select a NOT NULL column");
+                    query,
+                    "one NULL in this subquery would make NOT IN true for no row; use NOT EXISTS, or select a NOT NULL column");
         }
         if (!context.isNullable(value)) {
             return matched;
@@ -131,14 +136,18 @@ final class TableSubqueries {
                 && select.getHaving() == null
                 && select.getQualify() == null
                 && context.resolveDistinctOn(select, List.of()) == null
-                && tableResolver.apply(select.getFrom()) instanceof TableColumns(ReferenceTable table, NameScope own))) {
+                && tableResolver.apply(select.getFrom())
+                        instanceof TableColumns(ReferenceTable table, NameScope own))) {
             throw context.createUnsupportedError(
-                    query, "this subquery must be SELECT ... FROM one reference table, with at most a WHERE clause; use a join");
+                    query,
+                    "this subquery must be SELECT ... FROM one reference table, with at most a WHERE clause; use a join");
         }
         NameScope scope = own.appendFields(listVisibleFields(own));
         List<Expression> items = new ArrayList<>();
         for (SqlNode item : select.getSelectList()) {
-            if (item instanceof SqlIdentifier star && star.isStar() && !own.findFields(star).isEmpty()) {
+            if (item instanceof SqlIdentifier star
+                    && star.isStar()
+                    && !own.findFields(star).isEmpty()) {
                 own.findFields(star).forEach(field -> items.add(field.expression()));
             } else {
                 items.add(new ExpressionBinder(context, scope).bindExpression(SqlNodes.unwrapCall(item, SqlKind.AS)));
@@ -159,7 +168,9 @@ final class TableSubqueries {
                         outer.table(),
                         outer.name(),
                         outer.expression(),
-                        outer.hidden() || own.fields().stream().anyMatch(field -> field.name().equals(outer.name()))))
+                        outer.hidden()
+                                || own.fields().stream()
+                                        .anyMatch(field -> field.name().equals(outer.name()))))
                 .toList();
     }
 }

@@ -103,7 +103,8 @@ public final class RequiredHistory {
                     UnionNode _,
                     FilterNode _,
                     ProjectNode _,
-                    LookupJoinNode _, TableJoinNode _,
+                    LookupJoinNode _,
+                    TableJoinNode _,
                     WindowAggregateNode _,
                     RowTopNNode _,
                     WindowTopNNode _ -> 0;

@@ -1,6 +1,5 @@
 package io.bullpen.plan.physical;
 
-import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Call;
@@ -16,6 +15,7 @@ import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.logical.JoinRange;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.StreamTable;
 import java.util.Arrays;

@@ -109,7 +109,12 @@ final class IndexRun {
     void collectNulls(ReferenceVersion version, int group, int maxCount, IntArrayList target) {
         if (values != null) {
             int start = groupStarts[group];
-            collectSlice(version, start, findFirstAbove(values, start, groupStarts[group + 1], NULL_VALUE), maxCount, target);
+            collectSlice(
+                    version,
+                    start,
+                    findFirstAbove(values, start, groupStarts[group + 1], NULL_VALUE),
+                    maxCount,
+                    target);
         }
     }
 

@@ -1,7 +1,5 @@
 package io.bullpen.plan.table;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.bullpen.data.Hashing;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
@@ -9,7 +7,9 @@ import io.bullpen.data.Vector;
 import io.bullpen.plan.table.ReferenceVersion.Bounds;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 

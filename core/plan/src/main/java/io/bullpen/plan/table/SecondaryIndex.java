@@ -34,7 +34,8 @@ public final class SecondaryIndex {
         private final List<WeakReference<SecondaryIndex>> indexes = new ArrayList<>();
 
         /** The first thread builds the index, and the others wait for it. */
-        synchronized SecondaryIndex getIndex(ReferenceVersion version, Columns columns, @Nullable SecondaryIndex previous) {
+        synchronized SecondaryIndex getIndex(
+                ReferenceVersion version, Columns columns, @Nullable SecondaryIndex previous) {
             indexes.removeIf(reference -> reference.refersTo(null));
             SecondaryIndex base = chooseBase(version, null, previous);
             for (WeakReference<SecondaryIndex> reference : indexes) {
@@ -83,7 +84,8 @@ public final class SecondaryIndex {
                 rows.add(row);
             }
         }
-        boolean isMostlyObsolete = kept.stream().mapToLong(IndexRun::getRowCount).sum() > 2L * bounds.rowCount();
+        boolean isMostlyObsolete =
+                kept.stream().mapToLong(IndexRun::getRowCount).sum() > 2L * bounds.rowCount();
         while (!kept.isEmpty()
                 && (isMostlyObsolete || kept.getLast().getRowCount() < (long) RUN_SIZE_RATIO * rows.size())) {
             kept.removeLast().collectRows(version, rows);

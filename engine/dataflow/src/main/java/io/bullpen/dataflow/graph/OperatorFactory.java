@@ -1,9 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import java.util.function.Supplier;
-import io.bullpen.plan.table.ReferenceTable;
-import io.bullpen.plan.table.ReferenceVersion;
-import io.bullpen.runtime.stateless.TableJoinOperator;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.output.DownstreamQueries;
 import io.bullpen.dataflow.graph.output.OutputCollector;
@@ -18,6 +14,8 @@ import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.planner.normalization.RowPipeline;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Operator;
@@ -25,12 +23,14 @@ import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.over.FrameGroup;
 import io.bullpen.runtime.stateless.FilterOperator;
 import io.bullpen.runtime.stateless.RowNumberOperator;
+import io.bullpen.runtime.stateless.TableJoinOperator;
 import io.bullpen.runtime.window.PaneAggregateOperator;
 import io.bullpen.runtime.window.RankFilter;
 import io.bullpen.runtime.window.SharedKeyTable;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the operators of one graph, with the tables that they share and the state that they inherit. */

@@ -63,7 +63,9 @@ class RandomQueryTest {
         if (seed % 2 == 0) {
             compareWithDuckDb(seed, generator, queriesByName);
         } else {
-            new GraphScenario(createWorkload(seed, generator, queriesByName, ROW_COUNT), new Random(Hashing.mixWord(seed)))
+            new GraphScenario(
+                            createWorkload(seed, generator, queriesByName, ROW_COUNT),
+                            new Random(Hashing.mixWord(seed)))
                     .checkEngineOutput();
         }
     }

@@ -62,7 +62,8 @@ final class Candidates {
                     return rows;
                 }
             } else {
-                double bound = SecondaryIndex.estimateValue(limit.getType(), limit.getHighWord(row), limit.getWords()[row]);
+                double bound =
+                        SecondaryIndex.estimateValue(limit.getType(), limit.getHighWord(row), limit.getWords()[row]);
                 if (i <= search.lowerBounds().size()) {
                     low = Math.max(low, bound - Math.abs(bound) * MARGIN);
                 } else {

@@ -166,7 +166,8 @@ public final class TableJoinOperator implements Operator {
             byte mark = values.getMark(i);
             if (mark == Vector.PRESENT ? values.getWords()[i] != 0 : mark != Vector.NULL) {
                 int row = inputRows[i];
-                outcomes[row] = mark == MATCHED || outcomes[row] == MATCHED ? MATCHED : (byte) Math.max(mark, outcomes[row]);
+                outcomes[row] =
+                        mark == MATCHED || outcomes[row] == MATCHED ? MATCHED : (byte) Math.max(mark, outcomes[row]);
                 if (mark != Vector.PRESENT) {
                     conditions.setMark(keptCount, mark);
                 }
@@ -213,7 +214,8 @@ public final class TableJoinOperator implements Operator {
             ReferenceVersion version = versions.get();
             version.gatherColumn(column, tableRows, emitsUnpairedRows ? 0 : pairCount, result);
             if (strings != null) {
-                result.setDictionary(strings.translateCodes(version, result.getWords(), emitsUnpairedRows ? 0 : pairCount));
+                result.setDictionary(
+                        strings.translateCodes(version, result.getWords(), emitsUnpairedRows ? 0 : pairCount));
             }
             if (emitsUnpairedRows) {
                 result.fillRows(pairCount, 0);

@@ -18,13 +18,13 @@ import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LookupJoinNode;
-import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.OverNode;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.RequiredHistory;
 import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.plan.logical.SessionAggregateNode;
 import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.TopNNode;
 import io.bullpen.plan.logical.UnionNode;
 import io.bullpen.plan.logical.WindowAggregateNode;
@@ -90,7 +90,8 @@ record HistorySearch(Replay replay, @Nullable QueryEntry origin) {
             case ScanNode _,
                     FilterNode _,
                     ProjectNode _,
-                    LookupJoinNode _, TableJoinNode _,
+                    LookupJoinNode _,
+                    TableJoinNode _,
                     WindowAggregateNode _,
                     GapFillNode _,
                     TopNNode _,

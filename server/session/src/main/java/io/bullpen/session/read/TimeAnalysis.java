@@ -19,7 +19,6 @@ import io.bullpen.plan.logical.JoinRange;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.LookupJoinNode;
-import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.OverNode;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.RequiredHistory;
@@ -27,6 +26,7 @@ import io.bullpen.plan.logical.RowTopNNode;
 import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.plan.logical.SessionAggregateNode;
 import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.UnionNode;
 import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.logical.WindowTopNNode;
@@ -127,7 +127,8 @@ public final class TimeAnalysis {
             case StreamJoinNode join when join.outer() -> inputs.getFirst();
             case ScanNode _,
                     ProjectNode _,
-                    LookupJoinNode _, TableJoinNode _,
+                    LookupJoinNode _,
+                    TableJoinNode _,
                     OverNode _,
                     WindowAggregateNode _,
                     SessionAggregateNode _,
@@ -180,8 +181,14 @@ public final class TimeAnalysis {
                         : left.plus(new TimeRange(range.lowerNanos(), range.upperNanos()))
                                 .intersect(new TimeRange(Long.MIN_VALUE, 0));
             }
-            case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, TableJoinNode _, UnionNode _, OverNode _, WindowTopNNode _ ->
-                TimeRange.ZERO;
+            case ScanNode _,
+                    FilterNode _,
+                    ProjectNode _,
+                    LookupJoinNode _,
+                    TableJoinNode _,
+                    UnionNode _,
+                    OverNode _,
+                    WindowTopNNode _ -> TimeRange.ZERO;
         };
     }
 
@@ -353,7 +360,8 @@ public final class TimeAnalysis {
                         .reduce(TimeRange.EMPTY, TimeRange::span);
             // The input of a join that lacks the column does not bound it.
             case FilterNode _,
-                    LookupJoinNode _, TableJoinNode _,
+                    LookupJoinNode _,
+                    TableJoinNode _,
                     OverNode _,
                     GapFillNode _,
                     RowTopNNode _,

@@ -18,13 +18,13 @@ import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.LookupJoinNode;
-import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.OverNode;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.RowTopNNode;
 import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.plan.logical.SessionAggregateNode;
 import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.UnionNode;
 import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.logical.WindowTopNNode;
@@ -197,7 +197,8 @@ public final class TimeConditions {
                         List.of(),
                         over.calls().stream().map(OverCall::aggregate).toList());
             case GapFillNode fill -> fill.carried();
-            case FilterNode _, LookupJoinNode _, TableJoinNode _, WindowTopNNode _, UnionNode _, StreamJoinNode _ -> List.of();
+            case FilterNode _, LookupJoinNode _, TableJoinNode _, WindowTopNNode _, UnionNode _, StreamJoinNode _ ->
+                List.of();
         };
     }
 

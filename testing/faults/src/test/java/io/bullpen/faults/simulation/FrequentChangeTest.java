@@ -75,7 +75,8 @@ class FrequentChangeTest extends ClusterFixture implements ClusterInternals {
 
     @Test
     void searchesTheSameVersionsAfterARecoveryAndAReplacement() {
-        String matches = "SELECT e.name, s.name AS other_name, s.revision FROM events e JOIN names s ON s.note = e.name";
+        String matches =
+                "SELECT e.name, s.name AS other_name, s.revision FROM events e JOIN names s ON s.note = e.name";
         String counts = """
                 SELECT name, window_end, COUNT(*) AS n FROM TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' SECOND)
                 WHERE %s EXISTS (SELECT 1 FROM names WHERE note = 'k0' AND revision LIKE '%%7') GROUP BY name, window_start, window_end
@@ -84,7 +85,8 @@ class FrequentChangeTest extends ClusterFixture implements ClusterInternals {
         execute("CREATE QUERY counts AS " + counts.formatted(""));
         Runnable changeRows = () -> IntStream.range(0, 60).forEach(_ -> {
             int number = edits.size();
-            submitEdit(RowEdit.of(false, List.of(), List.of(List.of("n" + number % 7, "r" + number, "k" + number % 3))));
+            submitEdit(
+                    RowEdit.of(false, List.of(), List.of(List.of("n" + number % 7, "r" + number, "k" + number % 3))));
             runFeed(100);
         });
 

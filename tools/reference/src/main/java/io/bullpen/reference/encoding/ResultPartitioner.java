@@ -1,6 +1,5 @@
 package io.bullpen.reference.encoding;
 
-import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.data.Hashing;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.SqlType;
@@ -15,6 +14,7 @@ import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.plan.logical.SessionAggregateNode;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.physical.ResultRouting;
 import io.bullpen.plan.physical.Routing;
@@ -40,8 +40,8 @@ public final class ResultPartitioner {
         List<KeyedNode> nodes = KeyedNode.listNodes(query.plan());
         keys = nodes.isEmpty() ? List.of() : nodes.getLast().keys();
         partitionCount = query.partitionCount();
-        boolean combinesInputs =
-                query.plan().listNodes().stream().anyMatch(node -> node.getInputs().size() > 1 || node instanceof TableJoinNode);
+        boolean combinesInputs = query.plan().listNodes().stream()
+                .anyMatch(node -> node.getInputs().size() > 1 || node instanceof TableJoinNode);
         int keyIndex = IntStream.range(0, keys.size())
                 .filter(index -> !combinesInputs
                         && isPartitioningColumn(keys.get(index), nodes.getLast().input()))

@@ -1,15 +1,15 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.reference.expression.BoxedValues;
-import java.util.TreeSet;
-import java.util.SortedSet;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.reference.expression.BoxedValues;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Every version of every row of a reference table. It is immutable once constructed. */
@@ -59,7 +59,9 @@ final class ReferenceHistory {
         latestVersions.forEach((primaryKey, latest) -> {
             for (Version version = latest; version != null; version = version.previous()) {
                 if (version.row() != null) {
-                    groups.computeIfAbsent(extractColumns(version.row(), columns), _ -> new TreeSet<>(BoxedValues::compareKeys))
+                    groups.computeIfAbsent(
+                                    extractColumns(version.row(), columns),
+                                    _ -> new TreeSet<>(BoxedValues::compareKeys))
                             .add(primaryKey);
                 }
             }

@@ -1,7 +1,5 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.plan.table.ReferenceTable;
-import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Column;
 import io.bullpen.data.EvaluationError;
@@ -19,11 +17,13 @@ import io.bullpen.plan.logical.RowTopNNode;
 import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.plan.logical.SessionAggregateNode;
 import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.UnaryNode;
 import io.bullpen.plan.logical.UnionNode;
 import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.logical.WindowTopNNode;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.reference.expression.BoxedValues;
 import io.bullpen.reference.expression.Evaluator;
 import io.bullpen.reference.expression.Interpreter;
@@ -215,7 +215,8 @@ final class RowOperators {
             case FilterNode filter -> streamColumnNames(filter.input());
             case ProjectNode project -> project.columns().stream().map(NamedExpression::name);
             case LookupJoinNode join -> Stream.concat(streamColumnNames(join.input()), join.columnNames().stream());
-            case TableJoinNode join -> Stream.concat(streamColumnNames(join.input()), join.listAppendedNames().stream());
+            case TableJoinNode join ->
+                Stream.concat(streamColumnNames(join.input()), join.listAppendedNames().stream());
             case OverNode over ->
                 Stream.concat(
                         streamColumnNames(over.input()),

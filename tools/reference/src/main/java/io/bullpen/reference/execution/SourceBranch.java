@@ -10,12 +10,12 @@ import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.LookupJoinNode;
-import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.OverNode;
 import io.bullpen.plan.logical.ProjectNode;
 import io.bullpen.plan.logical.ScanNode;
 import io.bullpen.plan.logical.SessionAggregateNode;
 import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.TopNNode;
 import io.bullpen.plan.logical.UnionNode;
 import io.bullpen.plan.logical.WindowAggregateNode;
@@ -73,7 +73,8 @@ record SourceBranch(LogicalNode input, List<Expression> keys) {
                                                 .get(join.leftKeys().indexOf(key)))
                                         .toList(),
                                 branches);
-            case ScanNode _, LookupJoinNode _, TableJoinNode _, SessionAggregateNode _, GapFillNode _, TopNNode _ -> false;
+            case ScanNode _, LookupJoinNode _, TableJoinNode _, SessionAggregateNode _, GapFillNode _, TopNNode _ ->
+                false;
         };
     }
 

@@ -46,7 +46,9 @@ final class TableJoin implements RowOperator {
         EvaluationError firstError = null;
         for (List<@Nullable Object> primaryKey : primaryKeysByKey.getOrDefault(key, Collections.emptySortedSet())) {
             @Nullable Object[] candidate = history.findRow(primaryKey, row.timeNanos());
-            if (candidate == null || !ReferenceHistory.extractColumns(candidate, join.keyColumns()).equals(key)) {
+            if (candidate == null
+                    || !ReferenceHistory.extractColumns(candidate, join.keyColumns())
+                            .equals(key)) {
                 continue;
             }
             EventRow pair = appendColumns(row, candidate, true);
