@@ -125,7 +125,7 @@ final class TableJoinNormalizer {
         int rangeColumn = IntStream.range(0, tableColumns.size())
                 .boxed()
                 .filter(index -> countBoundedSides(index) > 0)
-                .min(Comparator.comparing(index -> -countBoundedSides(index)))
+                .min(Comparator.comparingInt(index -> -countBoundedSides(index)))
                 .orElse(SecondaryIndex.Columns.NO_RANGE);
         boolean hasRange = rangeColumn != SecondaryIndex.Columns.NO_RANGE;
         List<Expression> guards = Expressions.splitConjuncts(condition).stream()
