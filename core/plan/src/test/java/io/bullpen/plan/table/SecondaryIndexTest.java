@@ -36,8 +36,8 @@ class SecondaryIndexTest {
             index = version.getIndex(BY_SYMBOL_AND_LEVEL, index);
 
             String symbol = "S" + random.nextInt(6);
-            long low = random.nextInt(-10, 10);
-            long high = low + random.nextInt(-1, 12);
+            int low = random.nextInt(-10, 10);
+            int high = low + random.nextInt(-1, 12);
             boolean withNulls = random.nextBoolean();
             IntArrayList rows = new IntArrayList();
             Vector[] keys = {Vector.of(SqlType.VARCHAR, List.of(symbol))};
