@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
  * key that returns must be created again, so the visits are slow until the state has grown by a quarter.
  */
 final class KeySweeper {
-    /** All keys are visited within this many steps. */
-    private static final int MAX_CYCLE_STEPS = 1024;
+    /** All keys are visited within this many steps, while the state is in memory. */
+    private static final int SLOW_CYCLE_STEPS = 1024;
+
+    /** Replaces {@link #SLOW_CYCLE_STEPS} while pages are on disk, because a visit then costs a read. */
+    private static final int PAGING_CYCLE_STEPS = 16 * SLOW_CYCLE_STEPS;
 
     private static final int FAST_CYCLE_STEPS = 16;
 
@@ -113,7 +116,7 @@ final class KeySweeper {
             remainingFastVisits = keyLimit;
         }
         long visitCount = remainingFastVisits == 0
-                ? keyLimit / MAX_CYCLE_STEPS
+                ? keyLimit / (state.getStore().getFile().getUsedBytes() > 0 ? PAGING_CYCLE_STEPS : SLOW_CYCLE_STEPS)
                 : keyLimit / FAST_CYCLE_STEPS
                         + (long) VISITS_PER_NEW_RECORD * Math.max(0, countRecords() - recordCount);
         int count = (int) Math.min(keyLimit, MIN_VISIT_COUNT + visitCount);
