@@ -32,6 +32,11 @@ public final class MemorySizes {
         return Long.parseLong(size.substring(0, size.length() - 1)) << shift;
     }
 
+    /** Returns the default number of threads for {@code coreCount} cores. Each thread has a shard, whose buffers need heap. */
+    public static int computeThreadCount(int coreCount, long heapBytes) {
+        return Math.clamp(heapBytes / MIN_THREAD_HEAP_BYTES, 1, Math.max(1, coreCount));
+    }
+
     /** Returns the heap of a worker that has {@code totalBytes} in all. Plans and buffers need a part that does not shrink with those. */
     public static long computeHeapBytes(long totalBytes, int threadCount) {
         long preferredBytes = Math.min(

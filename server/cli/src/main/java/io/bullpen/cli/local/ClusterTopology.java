@@ -69,8 +69,15 @@ public record ClusterTopology(
     }
 
     public int resolveThreadCount() {
-        return Objects.requireNonNullElse(
-                threadCount, Math.max(1, Runtime.getRuntime().availableProcessors() / Math.max(1, workerCount)));
+        if (threadCount != null) {
+            return threadCount;
+        }
+        int coreCount = Math.max(1, Runtime.getRuntime().availableProcessors() / Math.max(1, workerCount));
+        if (workerHeap == null) {
+            return coreCount;
+        }
+        long totalBytes = MemorySizes.parseSize("--worker-heap", workerHeap);
+        return MemorySizes.computeThreadCount(coreCount, MemorySizes.computeHeapBytes(totalBytes, coreCount));
     }
 
     public String resolveKafka() {

@@ -51,7 +51,8 @@ public final class WorkerCommand implements Callable<Integer> {
     private EngineNodeOptions node = new EngineNodeOptions();
 
     @Option(names = "--threads", paramLabel = "N", description = "Task threads.")
-    private int threadCount = Runtime.getRuntime().availableProcessors();
+    private int threadCount = MemorySizes.computeThreadCount(
+            Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory());
 
     @Option(
             names = "--memory",
