@@ -40,10 +40,6 @@ public final class ColumnBuffer implements ColumnReader {
         }
     }
 
-    public long getDictionaryBytes() {
-        return interner.getDictionary().getBytes().length;
-    }
-
     public long getRetainedBytes() {
         return interner.getRetainedBytes() + (long) vector.getWords().length * Long.BYTES;
     }

@@ -65,10 +65,6 @@ public final class ExtremeDeques implements KeyedStructure {
         return Memory.getLong(record + ROW_COUNT);
     }
 
-    public int getEntryBytes() {
-        return entryBytes;
-    }
-
     /** Returns the row number or the time of an entry of a bounded frame. */
     public long getOrdinal(long entry) {
         return Memory.getLong(entry + entryBytes - Long.BYTES);
