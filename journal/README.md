@@ -46,6 +46,7 @@ One file per design decision, with the options, their measurements and the wrong
 - [When to take a checkpoint, and how to measure its effect](checkpoint-timing.md)
 - [Stored names and release fixtures](stored-formats.md)
 - [Deques, packed rings and sealed chunks for long frames](frame-history.md)
+- [One history per key for all filters of OVER](frame-groups.md)
 - [Window state as immutable segments](window-segments.md)
 - [Sliding windows with constant work per slide](sliding-windows.md)
 - [Forming fewer pairs in interval joins](join-pairs.md)

@@ -1,5 +1,7 @@
 # Deques, packed rings and sealed chunks for long frames
 
+[frame-groups.md](frame-groups.md) has replaced this design.
+
 ## Problem
 
 At 2c594c4d a frame kept every row, in 4 or 8 bytes per argument and 8 for its time, in one array per argument that grew by copying.

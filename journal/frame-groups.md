@@ -1,0 +1,70 @@
+# One history per key for all filters of OVER
+
+## Problem
+
+At eecf6710 each filter had its own operator with its own rings on the heap, which every checkpoint serialized. `OVER` was 42% of a
+mix. The aims were state in the store, a third of the time in the mixes, and no loss on `standard.sql`.
+
+**The state is in the store, pauses are 20% to 50% as long, and long `RANGE` sums take 0.57 times as long. The other aims for time were
+missed: the `OVER` queries of the mixes take 1.05 to 1.19 times as long as before, and those of `standard.sql` 1.43 times. Checkpoints are 1.3 to 3 times as large.**
+
+## Design
+
+The `package-info` of `runtime.over` has the structure. This replaces the rings and chunks of [frame-history.md](frame-history.md).
+
+| decision | alternative | why |
+| --- | --- | --- |
+| The plan keeps one `Over` per filter, with a common `groupId` | one node for all | Queries are added, suspended, blamed and accounted for as before |
+| Rows once per key, in append-only chunks of 64 with a mask per filter | a ring per filter in a record | A checkpoint would upload every ring that got a row. Not built, but see below |
+| A call keeps its history and lane for life, and epochs hide earlier rows | repacking at a plan change | No state is rewritten on the path of a step |
+| Cursors and sums in a second record, which is not stored for short frames | in the history's record | 600 bytes per key of `standard.sql` would enter each checkpoint |
+| The planner passes each call the condition on keys of its consumers | detecting unread results at run time | Nothing is stored for keys that no query lists |
+| A group is one work item; a hot key is divided by operator group or time slice | dividing a group | Its lanes share one record |
+| A `ROWS` frame that ends m rows early is `LAG(aggregate, m)` | a second cursor | It is exact for every aggregate. It costs a nested `Over`, which runs at the key's owner |
+
+## Measurements
+
+`bench-graph --tasks 1` with only the `OVER` queries of each workload, in nanoseconds per event for the whole graph. One run each,
+old and new at the same time on two cores of a loaded Emerald Rapids. They cover 15 to 30 s of event time, so **rare keys had not filled their frames**.
+All checksums were equal. *Pause* is the longest step of a checkpoint.
+
+| workload | events/s | eecf6710 | 6742f0d8 | pause, ms | MB per checkpoint | MB of state |
+| --- | ---: | ---: | ---: | --- | --- | --- |
+| `standard.sql` | 2M | 330 | 472 | 124 → 28 | 25 → 74 | 163 → 99 |
+| the same with 20 start times | 2M | 440 | 622 | 137 → 30 | 25 → 86 | 179 → 116 |
+| mix 1 | 500k | 1,855 | 1,957 | 73 → 30 | 26 → 72 | 57 → 53 |
+| mix 2 | 500k | 1,911 | 2,154 | 240 → 77 | 135 → 219 | 445 → 280 |
+| mix 3 | 500k | 3,211 | 3,417 | 1,077 → 238 | 194 → 502 | 1,748 → 1,449 |
+| mix 4 | 500k | 2,351 | 2,768 | 465 → 93 | 150 → 188 | 654 → 308 |
+| mix 5 | 500k | 1,454 | 1,733 | 66 → 32 | 36 → 72 | 78 → 56 |
+| mix 6 | 500k | 3,120 | 3,556 | 480 → 121 | 88 → 262 | 328 → 289 |
+| options, 190,000 contracts | 250k | 3,968 | 3,725 | 551 → 97 | 125 → 347 | 691 → 369 |
+| six 10 s VWAPs with different filters, at 4099e404 | 300k | 1,262 | 724 | 241 → 25 | 94 → 73 | 419 → 90 |
+
+With real nodes on 8 cores for 110 s, at 4099e404, the delay stayed at or below 1.1 s after the start for a five-minute `MAX` at 2M
+events/s (90 MB of state), and for six one-hour VWAPs at 300,000 events/s (13 bytes per event).
+
+## Why sharing did not save time
+
+The guess was that appends dominate, because each filter wrote its own lines. On `standard.sql` they were a third of `OVER`, and
+sharing saved almost none of it: a record with 23 masks and 64 rows has six lines, and is sealed and trimmed. Meanwhile the row that leaves a frame,
+which a ring finds by arithmetic, now takes a slot, a directory entry, a mask and the row. Those are up to four dependent cache misses for each frame and
+visit of a key, and the frames of a key rarely share them. Finding the rows is 38% of `OVER`.
+
+| change | effect |
+| --- | --- |
+| One record of slots per key instead of an array per call; long runs append only their last rows | `OVER` relative to the rest of the graph: 1.82 → 1.65 in mix 42864, 2.91 → 2.54 in mix 42867 |
+| `LAG(x, 1)` caches its value in a slot | `LAG`, `FIRST_VALUE` and `COUNT(*)` relative to the rest: 0.21 → 0.15 in mix 42864 |
+| Listing leaving rows in groups of four, and prefetching the row with its mask | none measurable |
+| Prefetching a key's whole slot record | a loss: other operators evict it before it is read. Removed |
+| Tiles of 512 or 192 keys instead of 2,048 | `OVER` gains up to 7%, and the whole of `standard.sql` loses 4% or 31%. Not adopted |
+| At most 8 lanes per history, or 1, instead of 64 | `standard.sql`: 486 and 577 ns against 484, and 95 and 213 MB per checkpoint against 74. Not adopted |
+
+## What remains
+
+1. For short `ROWS` frames on keys that are visited often, a ring per filter needs about 24 lines per visit where this needs 39, by count.
+   It could be a cache beside the history, at twice the memory. A queue of the next leaving values in each slot would need about 20.
+2. A key with few rows pays 32 bytes and 8 per lane in each history. With 500,000 keys those records are most of a checkpoint. Masks could be as wide as the open chunk.
+3. A lane without a filter needs neither a mask nor a cursor.
+4. The constants of `CostModel` for `Over` were not calibrated again.
+5. `RANGE` frames that end before or after the current row, and a half-life for `EMA`, other than through a variable alpha.
