@@ -71,7 +71,8 @@ Shares are of the CPU samples of the operators.
 | Distinct values of a batch of partials are looked up together | 9d50365c | 1,377 -> 1,145 ns |
 | No window with value sets is derived from a finer pane | 50f7316c | windows in mix 42864: 20.4% -> 14.8% |
 | Rounding a decimal product uses a reciprocal | 50f7316c | not timed; it was 3.8% of mix 1 |
-| `FIRST_VALUE` and `LAST_VALUE` store one position per segment | | not timed; 7 to 13 bytes per value of unordered input |
+| `FIRST_VALUE` and `LAST_VALUE` store one position per segment | ad198802 | not timed; 7 to 13 bytes per value of unordered input |
+| A set of distinct IDs moves to its bitmap once, and not at each growth | 123ae22e | `CUMULATE: COUNT(DISTINCT price)` of `scripts/sql-costs`: about 450 -> 240 ns |
 
 **Wrong guesses.**
 
@@ -81,3 +82,50 @@ Shares are of the CPU samples of the operators.
 
 **Not built.** One record per key for all operators would touch as many cache lines as their separate groups do, because each operator has its own filter. Updating all operators with one vector
 instruction fails on their different pane lengths. Both are estimates.
+
+## What became slower
+
+A segment has a fixed cost per group and pane, which shows with few keys. `scripts/sql-costs` has 100 keys, and 100 rows per group and pane. These are its large inputs, in ns per row, with short / long windows.
+
+| construct | before | after |
+| --- | --- | --- |
+| `HOP: AVG` | 34 / 26 | 39 / 33 |
+| `HOP: STDDEV` | 50 / 50 | 63 / 66 |
+| `HOP: CORR` | 72 / 77 | 88 / 98 |
+| `CUMULATE: AVG` | 30 / 22 | 37 / 31 |
+| `TUMBLE: COUNT(DISTINCT)` | 243 / 48 | 159 / 66 |
+| `HOP: COUNT(DISTINCT)` | 412 / 397 | 288 / 382 |
+
+The profile of `HOP: STDDEV` has no new item above 4%. Nexmark with `bench-graph --rate 200000 --tasks 1 --warm-up-seconds 30 --seconds 20`, against 2c594c4d, had equal checksums:
+
+| query | ns per event at `--rate 200000` | at `--rate 10000` |
+| --- | --- | --- |
+| q5 | 126 -> 125 | 176 -> 209 |
+| q11 | 127, 134 -> 112, 109 | 139 -> 172 |
+| q12 | 39, 41 -> 45, 55 | not run |
+
+The low rate ran 200 s after 100 s of warm-up. q7 exceeded its timeout of 40 s with both builds, and q8 has two streams, which `bench-graph` does not support.
+
+## Delays
+
+A cluster on four shared cores, near 9d50365c, with one run each.
+
+| workload | longest delay of results |
+| --- | --- |
+| a long `HOP`, after its first pane has expired | 0.9 s, with 0.35 GB of state; it had 1.45 GB and stalled |
+| many groups: top ten of a `CUMULATE`, an alert on a `HOP`, two distinct counts | 1.2 to 1.9 s |
+| many groups: bars | 5.3 s, at a load average of 128 and before ad198802 |
+| 5M keys | 1.4 s, but about 50 s after a kill, with a checkpoint of 30 s age |
+| a sliding percentile, for 150 s, before its window was full | 5.1 s, with a median of 1.2 s |
+
+## Next steps
+
+No whole mix was shown to be faster by this work. Windows now have about 15% of the operators' samples in a mix, tiles 8% and expressions 13%, none of whose items exceeds 3%.
+
+1. Let `HOP` and `CUMULATE` keep their totals on the heap while they have few keys, as value sets do. That should remove the cost per pane above.
+2. Select ranks across the three parts of a `HOP` without merging them, and give strings and 128-bit decimals sorted arrays.
+3. Append the candidates of top rows to a log, so that a checkpoint uploads only new ones.
+4. Fuse split and shared panes, and speed up the lookup of compound keys.
+5. Index watchlists by key, and evaluate conditions on columns that the key determines once per run.
+
+`StoredGroups` holds the accumulators of a key in a record, independently of windows. Sessions use it, and it is the base for aggregates without windows.
