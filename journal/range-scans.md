@@ -38,9 +38,11 @@ The first version ended a segment at 8 MiB of groups, which 40,000 symbols reach
 
 With 10 million records and two workers, the checksum was the same when one worker was paused, one was killed, or both were gone during the statement.
 
+With the whole cluster and a feed of 200,000 trades/s on 3 cores, 50 samples of one query's `latency_millis` had a median of 689 during continuous scans, against 613 before
+and 776 after them. The maxima were 1,000, 972 and 1,028. The 300 standard queries were not tried.
+
 ## Next steps
 
-- The latency of standing queries during a scan has not been measured.
 - `SegmentScan` classifies one record at a time, because the batch methods of `RecordClassifier` and `PartitionWatermark` are package-private. Decoding is over half of a worker's time.
 - `BatchPipeline` has no lookup join, and windows are not aggregated on the workers.
 - The memory of scans is bounded by a sixteenth of a worker's heap, and is not in its `MemoryAccount`.
