@@ -135,3 +135,8 @@ d35b3f48 on 32 idle vCPUs of an AMD EPYC: one pinned worker, one broker in memor
 - The mix filled its heap of 5.2 GB with 4 GB of live objects. A walk of the graphs of 16 shards found 140 MB in each, of which open panes and the exchange's buffers had a sixth each. With the account overdrawn, windows freed and
   reallocated their buffers: 38% of 3 GB/s. 444b6606 gives a thread 512 MiB of heap instead of 128 where the memory allows, and shares the exchange's buffers within a task.
 - `OVER` took 2,230 ns per event against 1,280, and windows 710 against 730. The longer run has more history, so part of that is not scaling.
+
+The heap change is not measured on idle cores. The only later run (31b6e9af, mix 42864) used two workers of 16 threads on 8 shared cores by mistake, so it is not comparable. It equalled the reference on a sample,
+and the GC log, which both workers wrote, showed 9.4 s of pauses with two full collections.
+
+A check of the division on real threads: `bench-graph --tasks 8 --threads 8 --hot-share 0.7 --no-split-keys` on `standard.sql` rebuilt one shard, and its checksum equals that of one shard.
