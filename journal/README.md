@@ -46,10 +46,10 @@ One file per design decision, with the options, their measurements and the wrong
 - [When to take a checkpoint, and how to measure its effect](checkpoint-timing.md)
 - [Stored names and release fixtures](stored-formats.md)
 - [Deques, packed rings and sealed chunks for long frames](frame-history.md)
-- [One history per key for all filters of OVER](frame-groups.md)
-- [Window state as immutable segments](window-segments.md)
 - [Sliding windows with constant work per slide](sliding-windows.md)
 - [Forming fewer pairs in interval joins](join-pairs.md)
+- [One history per key for all filters of OVER](frame-groups.md)
+- [Window state as immutable segments](window-segments.md)
 - [Joins of streams on the state store, and aggregates without pairs](joins-in-logs.md)
 - [Large reference tables that change often](reference-tables.md)
 
@@ -68,6 +68,7 @@ One file per design decision, with the options, their measurements and the wrong
 - [A catalog that runs for months](catalog-growth.md)
 - [A status that names the cause](status.md)
 - [Which query is expensive](query-figures.md)
+- [One task per worker](task-per-worker.md)
 
 ## Kafka and sources
 
@@ -80,7 +81,6 @@ One file per design decision, with the options, their measurements and the wrong
 - [Record codecs](record-codecs.md)
 - [CPU time between Kafka's bytes and columns](record-path-speed.md)
 - [JSON and 128-bit decimals](json-speed.md)
-- [Decoding a field of all records at a time](column-scans.md)
 - [Input that we did not design](input-schemas.md)
 - [Fast clocks and outages](fast-clocks.md)
 - [Records that are ahead by less than the skew](clock-leads.md)
@@ -92,6 +92,7 @@ One file per design decision, with the options, their measurements and the wrong
 - [Detecting a truncated source](source-truncation.md)
 - [What the code assumes about Kafka and PostgreSQL](assumptions.md)
 - [Output without transactions](idempotent-appends.md)
+- [Decoding a field of all records at a time](column-scans.md)
 
 ## SQL and clients
 
@@ -107,13 +108,15 @@ One file per design decision, with the options, their measurements and the wrong
 - [Serving PostgreSQL clients](postgresql-clients.md)
 - [Settings that work or fail, and sessions that end](session-settings.md)
 - [Credentials and authorization](credentials.md)
-- [Read permissions and ceilings](permissions.md)
-- [Ordinary SQL, and ranges on the workers](range-scans.md)
-- [Estimating a query before it runs](admission.md)
 - [The console and the audit](console-and-audit.md)
 - [Applying and testing SQL files](apply-and-test.md)
 - [Indexes](indexes.md)
 - [One reader for all subscribers](fan-out.md)
+- [Read permissions and ceilings](permissions.md)
+- [Ordinary SQL, and ranges on the workers](range-scans.md)
+- [Estimating a query before it runs](admission.md)
+- [Evaluating a function's arguments once](repeated-operands.md)
+- [Totals, subtotals and approximations without new operators](window-relations.md)
 
 ## Tests
 
@@ -139,3 +142,4 @@ One file per design decision, with the options, their measurements and the wrong
 - [What the fixes of 0.3.0 cost the main job](cost-of-fixes.md)
 - [The baseline, and the first measurements of the whole system](baseline-and-recovery-time.md)
 - [Measurements of release 0.1.0](first-release-measurements.md)
+- [One task per worker on separate machines](separate-machines.md)

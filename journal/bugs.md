@@ -63,7 +63,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | F49 | Two processes with one worker ID stall the cluster | fixed | `AvailabilityTest.endsASecondProcessWithTheIdOfARunningWorker`, `endsAPausedWorkerThatHasBeenReplaced` | [F49-duplicate-worker-id](bugs/F49-duplicate-worker-id.md) |
 | F50 | Connections through a standby hang on a paused leader | fixed | `JdbcClientTest.standbyClosesForwardedConnectionWhenLeaderChanges` | [F50-forwarded-session-outlives-leader](bugs/F50-forwarded-session-outlives-leader.md) |
 | F51 | A start during a reassignment sets `min.insync.replicas=3` | fixed | `TopicCorrectionTest.keepsMinimumOfInSyncReplicasDuringReassignment` | [F51-reassignment-raises-min-isr](bugs/F51-reassignment-raises-min-isr.md) |
-| F52 | One query's unavailable result topic stalls the table's other queries | partly fixed | `BrokerFailureTest.fencesWritersWhoseMarkersAwaitTheReplicasOfOneTopic`, `QueryFailureTest.failsOnlyTheQueryWhoseTopicLacksReplicas` | [F52-unavailable-result-topic](bugs/F52-unavailable-result-topic.md) |
+| F52 | One query's unavailable result topic stalls the table's other queries | partly fixed | `BrokerFailureTest.fencesWritersWhoseMarkersAwaitTheReplicasOfOneTopic`, `QueryFailureTest.failsOnlyTheQueryWhoseTopicLacksReplicas`, `TopicIsolationTest` | [F52-unavailable-result-topic](bugs/F52-unavailable-result-topic.md) |
 | F52a | A result topic that is too small for a marker stalls its table | open | expected failure `BrokerRestrictionTest.fencesAWriterWhoseTopicIsTooSmallForAMarker` | [F52a-topic-too-small-for-marker](bugs/F52a-topic-too-small-for-marker.md) |
 | F53 | A live query merges into a primary that is far behind | fixed | `DataflowMergeTest.keepsALiveQueryOutOfAPrimaryThatIsBehind` | [F53-merge-into-slow-primary-stalls](bugs/F53-merge-into-slow-primary-stalls.md) |
 | F53a | A live query merges into a primary dataflow that has just stalled | fixed | `DataflowMergeTest.keepsALiveQueryOutOfAPrimaryThatHasJustStalled` | [F53a-merge-into-stalled-primary](bugs/F53a-merge-into-stalled-primary.md) |
@@ -348,14 +348,14 @@ A letter after the number marks a related bug that was found during a fix. The t
 | K32a | Many queries that exhaust the memory together keep restarting their dataflow | fixed | `MemoryLimitTest.stopsManyQueriesInFewRestartsIfTheyExhaustTheMemoryTogether` | [K32a-exhaustion-restarts-without-end](bugs/K32a-exhaustion-restarts-without-end.md) |
 | K33 | One step or one group can exceed the memory, which fails a valid query | open | expected failure `MemoryLimitTest.countsMoreDistinctValuesInOneGroupThanFitTheMemory` | [K33-unbounded-step](bugs/K33-unbounded-step.md) |
 | K34 | A leader change before an upgrade from 0.1.0 looks like a truncation | cannot happen | `TruncationGuardTest.acceptsAnEpochThatTheFirstReleaseUsedWithoutStoringIt` | [K34-upgrade-looks-like-truncation](bugs/K34-upgrade-looks-like-truncation.md) |
-| K35 | Replaced definitions and reference versions stay in the catalog | open | expected failure `CatalogCompactionTest.forgetsReplacedDefinitionsWhoseRecordsHaveExpired` | [K35-catalog-keeps-versions](bugs/K35-catalog-keeps-versions.md) |
+| K35 | Replaced definitions stay in the catalog | open | expected failure `CatalogCompactionTest.forgetsReplacedDefinitionsWhoseRecordsHaveExpired` | [K35-catalog-keeps-versions](bugs/K35-catalog-keeps-versions.md) |
 | K36 | `verify` runs out of heap on a dense feed | fixed | `VerifierMemoryTest.verifiesMoreRowsWithinTheLatenessThanFitInTheHeap` | [K36-verify-exhausts-the-heap](bugs/K36-verify-exhausts-the-heap.md) |
 | K37 | An administrator can make nodes read their files, and logins are not throttled | fixed | `SecuredClusterTest.securesBundledBrokerAndRestrictsTables`, `TableAccessTest`, `SecuredClientTest.delaysLoginsAfterRepeatedFailures`, `LoginThrottleTest`, `TransportFuzzTest.allocatesFrameAsItsBytesArrive` | [K37-administrator-reaches-hosts](bugs/K37-administrator-reaches-hosts.md) |
 | K37a | `verify`, `audit` and `reference` resolve any secret that a table names | fixed | `SecuredClusterTest.runsMainJobAndRefusesUnauthorizedAccess` | [K37a-checkers-ignore-table-access](bugs/K37a-checkers-ignore-table-access.md) |
 | K38 | Results take over 2 s in healthy operation | partly fixed | `LatencyEstimateTest.warmsUpFromItsFirstRecordsUntilItSettles`, `isUnsettledForTwoSecondsAfterACut`; expected failure `BenchCommandTest.commitsWithinTwoSecondsFromTheFirstRecord` | [K38-latency-between-faults](bugs/K38-latency-between-faults.md) |
 | K39 | With default options, 200 workers began with too few tasks | partly fixed | `DemandEstimatorTest.startsWithMoreTasksOnWorkersWithOneThread`; the latency has none, since it needs 200 machines | [K39-too-few-tasks-on-200-workers](bugs/K39-too-few-tasks-on-200-workers.md) |
 | K40 | The default local cluster misses 2 s in some runs | open | expected failure `BenchCommandTest.commitsWithinTwoSecondsFromTheFirstRecord` | [K40-default-cluster-latency](bugs/K40-default-cluster-latency.md) |
-| K41 | One query's failure restarts its whole dataflow | open | expected failure `QueryFailureTest.keepsTheOtherQueriesRunningWhenOneFails` | [K41-failure-restarts-dataflow](bugs/K41-failure-restarts-dataflow.md) |
+| K41 | One query's failure restarts its whole dataflow | partly fixed | `QueryFailureTest.keepsTheOtherQueriesRunningWhenOneFails` | [K41-failure-restarts-dataflow](bugs/K41-failure-restarts-dataflow.md) |
 | K42 | Recovery has become slower | partly fixed | `TransactionSafetyTest.fencesAWriterAfterABrokerRestartWithoutARoundTripPerPartition` | [K42-slower-recovery](bugs/K42-slower-recovery.md) |
 | K43 | Memory tests were given larger heaps and less input | fixed | `VerifierMemoryTest`; `SmallHeapTest.keepsFourTimesTheHeapsInStateThroughAKill` and `SmallHeapTest.writesLargeRecordsThat300QueriesSelect`, with `-Dstress=true` | [K43-weakened-memory-tests](bugs/K43-weakened-memory-tests.md) |
 | K44 | The simulation omits comparisons and faults that it once had | fixed | `ScenarioTest`, `DroppedQueryVerifierTest`, `ExpiryDuringCreationTest`, `SideOutputComparisonTest` | [K44-simulation-omits-checks](bugs/K44-simulation-omits-checks.md) |
@@ -405,12 +405,17 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 - Seen: after an added worker or a kill, a checkpoint of long frames has 2 GB instead of 160 MB.
 - Seen: an interval self-join beside the standard queries peaks at 3.4 s.
 - Seen: the planner splits two keys of mix 42864 on eight tasks, which costs 17% more CPU time and hardly relieves the busiest one ([work items](work-items.md)).
-- Seen: `MemoryLimitTest.suspendsTheLargestQueriesWhenOnlyTheirSumExceedsTheLimit` passes or fails with the order of events (K28a).
 - Seen: a query that resumes by itself just before retention removes its records fails with an error. The scenario now avoids that, with which seed 1280 passes.
 - Seen: a forwarding standby loses the messages that a client sends together with its start-up message. The tested drivers wait, as the protocol requires.
 - Read: a crash during `DROP INDEX` can leave its topic behind.
 - Seen: with retention checks every 100 ms, the archive missed records of a backfill with expired timestamps at 2 of about 250 checks. The queries then fail ([backfills](backfills.md)).
-- Seen: `scripts/simulate 501211 1` fails at 603dbb59. A statement waits 130 s while queries are suspended and resumed; the output is right. `UpdateQueue.findNext` skips it without checking its deadline.
+- Seen: `scripts/simulate 501211 1` fails at 603dbb59. Transaction markers that always take 3 s make each held update take 3 to 6 s, so 25 queued statements exceed 120 s. The seed now passes only because its schedule has changed.
 - Seen once: `verify` declined the complete output of a query that had failed twice and was then replaced.
 - Read: `TruncationCheck` reads the position topic of a dataflow that a merge may delete meanwhile.
 - Seen: `RandomQueryTest -DrowCount=5000` exceeds its driver's exchange limit with seeds 710008 and 720000, also in 0.3.0.
+- Seen once, at d35b3f48: the preloaded main job on 16 threads of one worker paused for 3 s at a time without commits, and did not finish. The cause is unknown.
+- Seen once, at 03d7afc3: `bench --preload` ran `standard.sql` as two dataflows, which decoded all input twice.
+- Seen: with 5M window keys on 4 cores, results were about 50 s late after a kill whose checkpoint was 30 s old.
+- Seen: `EXPLAIN ANALYZE` prints no `actual:` line for a pane that is fused with its window, and `EXPLAIN` says "task" for a shard.
+- Seen: a worker that is killed during its warm-up leaves the `warm-up` topics until the next one.
+- Read: `scripts/record-release` no longer compiles against 0.3.0, because `ReleaseRecorder` uses the new `TaskSettings`. Use the recorder of that commit.
