@@ -115,6 +115,7 @@ A cluster on four shared cores, near 9d50365c, with one run each.
 | a long `HOP`, after its first pane has expired | 0.9 s, with 0.35 GB of state; it had 1.45 GB and stalled |
 | many groups: top ten of a `CUMULATE`, an alert on a `HOP`, two distinct counts | 1.2 to 1.9 s |
 | many groups: bars | 5.3 s, at a load average of 128 and before ad198802 |
+| the same at 123ae22e, with the whole cluster on three cores | 8.7 s after the start, and then 3 to 4.6 s at each window's end, which emits about 4.5M rows |
 | 5M keys | 1.4 s, but about 50 s after a kill, with a checkpoint of 30 s age |
 | a sliding percentile, for 150 s, before its window was full | 5.1 s, with a median of 1.2 s |
 
