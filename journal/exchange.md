@@ -113,3 +113,6 @@ A sender with at most one local receiver in 16 then stopped translating its stri
 
 **The loss against 2c594c4d remains.** The exchange's samples are 188 ns against 146. Looking up half a string per row at the receiver is 18 of them, and finding and copying it at the sender 25.
 One thread runs all 64 shards here, so each of those accesses misses the cache, which a real worker's would not.
+
+The whole graph then cost 461 ns against 322, because frames and fragments added fixed costs per shard. Joining the fragments' messages without streams had 4% of the samples, but gained nothing
+measurable: 1.07 and 0.99 times the time in two pairs.

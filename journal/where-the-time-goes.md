@@ -84,3 +84,25 @@ Input and output, nearly half of the main job, are unchanged.
 
 At 2M events/s for 400 s, on eight cores, the state reached 174 MB and the delay was at most 1.2 s from second 10 on, in one unverified run. 2c594c4d began to page after 70 s, at 3 GB.
 The sample at second 5 had a delay of 66 s, probably because `'latest'` begins `'max-future-skew'` in the past.
+
+## At 46bc8fe3, after the changes to input and output
+
+These ran on 32 idle vCPUs of an AMD EPYC, with one pinned worker, one broker in memory, and one verified query. The first table has alternating runs of
+`bench --preload --duration 45s --threads 4 --worker-heap 12g`, in thousands of events per CPU-second. The first run of 2c594c4d did not end within its timeout of 100 s.
+
+| | 2c594c4d | 46bc8fe3 | worst over worst | median over median | target |
+| --- | --- | --- | --- | --- | --- |
+| second half | 1,105, 1,004 | 1,180, 1,166, 1,194 | **1.16** | 1.12 | 1.5 |
+| whole run, with its warm-up | 847, 795 | 836, 812, 847 | 1.02 | 1.02 | |
+
+- **One task is not the limit.** With 20 threads and 140M events, the second half ran at 10.0M events/s and about 25M rows/s, in one run. The protocol thread used 0.05 cores, the Kafka client 0.59 and the broker 2.8.
+  That run counted two generations, for a reason that was not examined.
+- **Two cores do not hold 2M events/s.** A paced run was 7 to 17 million events behind throughout its minute. The host made its vCPUs wait 24 s in all. On the shared Emerald Rapids VM, two cores reached 1.9M events/s.
+
+What stands in the way, from a profile of 00b86271 on two cores of that VM, in ns per event of about 1,000:
+
+| `OVER` | windows | exchanges and expressions | [input and output](record-path-speed.md#each-phase-against-its-limit) | checkpoints, with their compression | JIT, collections and the rest |
+| --- | --- | --- | --- | --- | --- |
+| 277 | 117 | 129 | 345 | 37 | 96 |
+
+At eecf6710, `OVER` had 153, checkpoints 2, and input and output 547. So three quarters of what input and output gained has gone to frames that keep their rows in pages. The target needs about 780.
