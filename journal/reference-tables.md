@@ -29,6 +29,8 @@ Old versions are freed by a catalog change that every node applies as a copy of 
 Each client waits for its commit, and a transaction of the catalog takes about 5 ms, so the rate follows the number of clients. Waiting 2 ms for the clients of the last
 transaction to return did not raise it measurably. `COPY` of those rows took 11 s, with delays of at most 1.1 s. The output equalled the reference.
 
+A query that only looks up 40,000 symbols and filters took 12 and 15 ns per event in the graph, against 10 and 10 in 0.3.0. Other changes to the graph lie between them, and the cause was not isolated.
+
 ## Joins on any condition
 
 A join that does not determine the primary key is a `TableJoinNode`, and so are `EXISTS` and `IN`. The planner treats it as a union with one input, which already has
