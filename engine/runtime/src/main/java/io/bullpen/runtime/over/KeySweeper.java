@@ -28,6 +28,9 @@ final class KeySweeper {
     /** A fast cycle also visits this many keys for each record that a step adds, so that it overtakes any growth. */
     private static final int VISITS_PER_NEW_RECORD = 8;
 
+    /** A few frequent keys fragment a log quickly, but a cycle visits all keys. So the next one waits a step per this many keys. */
+    private static final int KEYS_PER_SLOW_STEP = 4096;
+
     private static final int MIN_VISIT_COUNT = 16;
     private static final int KEYS_PER_BATCH = 256;
 
@@ -57,6 +60,9 @@ final class KeySweeper {
     private long sweptBytes;
 
     private int remainingFastVisits;
+
+    /** The steps since the last fast cycle. */
+    private long slowStepCount;
 
     /** A key without a row for longer than {@code timeoutNanos} never has another. */
     KeySweeper(OperatorState state, List<KeyedStructure> structures, @Nullable KeyTable strings, long timeoutNanos) {
@@ -112,9 +118,11 @@ final class KeySweeper {
         sweptBytes = Math.min(sweptBytes, byteCount);
         if (remainingFastVisits == 0
                 && (byteCount > MIN_SWEPT_BYTES + sweptBytes * 5 / 4
-                        || swept.stream().anyMatch(KeyedStructure::isFragmented))) {
+                        || (slowStepCount >= keyLimit / KEYS_PER_SLOW_STEP
+                                && swept.stream().anyMatch(KeyedStructure::isFragmented)))) {
             remainingFastVisits = keyLimit;
         }
+        slowStepCount = remainingFastVisits == 0 ? slowStepCount + 1 : 0;
         long visitCount = remainingFastVisits == 0
                 ? keyLimit / (state.getStore().getFile().getUsedBytes() > 0 ? PAGING_CYCLE_STEPS : SLOW_CYCLE_STEPS)
                 : keyLimit / FAST_CYCLE_STEPS
