@@ -107,6 +107,13 @@ One run each of `/work/shared/stress`, on four cores. The delay includes 0.2 s o
 | --- | --- | --- |
 | `large-state`, 5M keys, 6 GB | paged from 1.5 GB, 120,000 events/s, delay 30 s; 74 s after a kill | 1.8 GB without paging, all 200,000 events/s, at most 1.3 s; 47 s after a kill |
 | `long-hop` | no output once the first pane expires | at most 1.04 s, with 360 MB of state |
+| `many-groups`, 1M keys | at most 1.1 to 5.1 s | at most 1.0 to 2.4 s |
+| `large-state zipf=0.9`, 425 MB of pages | | 200,000 events/s on 0.8 cores until it pages, and on 1.3 cores with 2.5 to 2.9 times that memory in state; at most 1.4 s |
+| `paging-correctness heap=480m`, with a kill | equals the reference | equals the reference |
+
+The paging run first took 2 cores. Frequent keys fragment the log of chunks quickly, and each time `KeySweeper` read the records of all keys. It now pauses in proportion to the keys.
+Neither a slower regular sweep nor a higher threshold of fragmentation had shown a gain. Most of the remaining cost is one `pread` per record. With `zipf=0.6` and before
+that change, three times the memory gave about 150,000 events/s on two saturated cores. Four times the memory was not measured on processes.
 
 The delay after a kill is the checkpoint interval of 30 s, the restart of the only worker, and the replay on cold code.
 
