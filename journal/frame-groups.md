@@ -68,3 +68,15 @@ visit of a key, and the frames of a key rarely share them. Finding the rows is 3
 3. A lane without a filter needs neither a mask nor a cursor.
 4. The constants of `CostModel` for `Over` were not calibrated again.
 5. `RANGE` frames that end before or after the current row, and a half-life for `EMA`, other than through a variable alpha.
+
+## Bounds that the earlier tests had
+
+A review ran the size cases of the earlier `OverOperatorTest` on frame groups: one key, one `SUM` of integers below 10,000, a row per nanosecond.
+None of the earlier bounds holds. `GroupMemoryTest` has the cases again, with bounds at today's sizes, so that they cannot grow further unnoticed.
+
+| case | earlier bound | measured | cause, from reading the code |
+| --- | --- | --- | --- |
+| log of a `RANGE` frame of 50,000 rows | 125,000 B | 271,384 B | A field has whole bytes and one base for all keys and chunks, so times take 3 B. The regular times of this case favored the earlier codec. |
+| checkpoint after 140 rows, `ROWS 100000` | 1,300 B | 43,808 B | The last page of the log is uploaded again. That is at most 64 KiB per log, not per key. |
+| checkpoint after 10 rows, `ROWS 1000` | 300 B | 884 B | The same, and the whole record of the key |
+| first checkpoint, `ROWS 1000` | 2,300 B | 3,251 B | not examined |

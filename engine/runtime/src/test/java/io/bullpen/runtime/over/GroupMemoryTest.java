@@ -13,6 +13,9 @@ import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.StartedCall;
 import io.bullpen.runtime.Step;
+import io.bullpen.runtime.state.OperatorState;
+import io.bullpen.state.PageFile;
+import io.bullpen.state.StateFreezer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +26,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks how much a group retains. */
 class GroupMemoryTest {
@@ -53,6 +58,32 @@ class GroupMemoryTest {
         // A row has 3 bytes of time, 2 of value and 6 bits.
         assertThat(measureBytes(harness)).isBetween(5L * frameRows, 8L * frameRows);
         assertThat(harness.getGroup().getRetainedBytes()).isLessThan(frameRows / 2);
+    }
+
+    @Test
+    void packsTheRowsOfALongRangeFrame() {
+        int frameRows = 50_000;
+        GroupHarness harness = createHarness(
+                OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.RANGE, frameRows), 0));
+
+        harness.runStep(STEP, drawRows(3 * frameRows, List.of(), 0));
+
+        // A row has 3 bytes of time and 2 of value.
+        assertThat(measureBytes(harness)).isBetween(3L * frameRows / 2, 6L * frameRows);
+    }
+
+    /** A checkpoint repeats the last page of a log, of up to 64 KiB, and the record of each changed key. */
+    @ParameterizedTest
+    @CsvSource({"100000, 128000, 140, 68000", "1000, 1600, 10, 1000"})
+    void checkpointsOnlyTheChangedPagesOfAFrame(int frameRows, int oldRowCount, int newRowCount, long maxBytes) {
+        GroupHarness harness = createHarness(
+                OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.ROWS, frameRows), 0));
+        harness.runStep(STEP, drawRows(oldRowCount, List.of(), 0));
+        assertThat(measureCheckpointBytes(harness)).isBetween(7L * frameRows / 4, 7L * frameRows / 2);
+
+        harness.runStep(STEP, drawRows(newRowCount, List.of(), 0));
+
+        assertThat(measureCheckpointBytes(harness)).isBetween((long) newRowCount, maxBytes);
     }
 
     @Test
@@ -146,6 +177,18 @@ class GroupMemoryTest {
             harness = time == 25 ? harness.restoreCopy() : harness;
             assertThat(OverPlans.countKeysWithState(harness.getGroup())).isLessThanOrEqualTo(21 * keysPerStep);
         }
+    }
+
+    /** Returns the bytes of the header, the directory and the new page files. */
+    private static long measureCheckpointBytes(GroupHarness harness) {
+        OperatorState state = harness.takeState();
+        StateFreezer freezer = StateFreezer.forCheckpoint(state.getStore());
+        long byteCount =
+                (long) state.getHeader().length() + state.freezeSpaces(freezer).length();
+        for (PageFile file : freezer.listFiles()) {
+            byteCount += file.isFrozen() ? file.takeBytes().length() : 0;
+        }
+        return byteCount;
     }
 
     private static long measureBytes(GroupHarness harness) {

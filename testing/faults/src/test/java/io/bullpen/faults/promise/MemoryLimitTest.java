@@ -106,7 +106,7 @@ class MemoryLimitTest extends MemoryLimitFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "K33", message = "expected: \"running\"")
+    @ExpectedFailure(bug = "K33", message = "ALTER QUERY \"counts\" RESUME")
     void countsMoreDistinctValuesInOneGroupThanFitTheMemory() throws IOException {
         Files.delete(directory.resolve("spill"));
         startClusterWithoutQuery("off");

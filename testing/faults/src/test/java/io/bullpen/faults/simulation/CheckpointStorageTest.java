@@ -36,12 +36,18 @@ class CheckpointStorageTest extends CheckpointStorageFixture implements ClusterI
         cluster.getProcess("spare").delayRequests("bullpen.state", OUTAGE_MILLIS);
         runFeed(OUTAGE_MILLIS - 1000);
         int standbyNumber = getGeneration().number() + 1;
-        List<String> pinnedFiles = listStateFiles();
+        List<String> pinnedFiles = listFiles(/* selectsPages= */ false);
+        List<String> pinnedPageFiles = listFiles(/* selectsPages= */ true);
         assertThat(pinnedFiles).hasSizeGreaterThan(2);
 
         runFeed(100_000);
         assertThat(getGeneration().standbys()).extracting(Generation::number).containsExactly(standbyNumber);
-        assertThat(listStateFiles()).doesNotContainAnyElementsOf(pinnedFiles);
+        assertThat(listFiles(/* selectsPages= */ false)).doesNotContainAnyElementsOf(pinnedFiles);
+        // Later checkpoints share only the page file of the keys, which never change.
+        assertThat(pinnedPageFiles).hasSizeGreaterThan(1);
+        assertThat(listFiles(/* selectsPages= */ true))
+                .filteredOn(pinnedPageFiles::contains)
+                .hasSizeLessThanOrEqualTo(1);
         cluster.getProcess("worker").kill();
         runFeed(3000);
         assertThat(getGeneration().number()).isEqualTo(standbyNumber);
@@ -127,11 +133,11 @@ class CheckpointStorageTest extends CheckpointStorageFixture implements ClusterI
         assertThat(explainState("totals")).contains(Collections.min(keys), expectedText);
     }
 
-    /** Omits page files, because later checkpoints share them. */
-    private List<String> listStateFiles() {
+    /** Returns either the page files or all other files. */
+    private List<String> listFiles(boolean selectsPages) {
         List<String> names = new ArrayList<>(blobs.getBlobs().keySet());
         names.addAll(readRecords(CHECKPOINT_TOPIC, record -> record.getKey().decodeUtf8()));
-        names.removeIf(name -> name.contains(".pages"));
+        names.removeIf(name -> name.contains(".pages") != selectsPages);
         return names;
     }
 
