@@ -110,6 +110,32 @@ class RoleStatementsTest extends IndexFixture {
     }
 
     @Test
+    void requiresTheInputsOfReplacedDefinitions() throws InterruptedException {
+        execute("CREATE VIEW listed AS SELECT symbol, ts FROM trades WHERE symbol = 'A'");
+        execute("GRANT SELECT ON trades TO ann; GRANT SELECT ON listed TO ann, bob");
+        readAs("ann", "CREATE VIEW own AS SELECT symbol, ts FROM trades");
+        for (String input : List.of("trades", "own", "listed")) {
+            readAs("ann", "CREATE QUERY of_%1$s AS SELECT symbol FROM %1$s".formatted(input));
+            control.earliestCutsByDataflow.merge(
+                    getDataflow("of_" + input).id(), toNanos(1000), (cutNanos, _) -> cutNanos + 1_000_000_000);
+            readAs(
+                    "ann",
+                    "CREATE OR REPLACE QUERY of_%s AS SELECT UPPER(symbol) AS symbol FROM listed".formatted(input));
+            readAs("ann", "GRANT SELECT ON of_%s TO bob".formatted(input));
+        }
+        readAs("ann", "CREATE OR REPLACE VIEW own AS SELECT symbol, ts FROM listed; GRANT SELECT ON own TO bob");
+        assertThat(readAs("ann", "SELECT * FROM of_trades")).isEmpty();
+        execute("REVOKE SELECT ON trades FROM ann");
+
+        for (String user : List.of("ann", "bob")) {
+            assertThat(readAs(user, "SELECT * FROM of_listed")).isEmpty();
+            for (String sql : List.of("SELECT * FROM of_trades", "SUBSCRIBE of_own")) {
+                assertRefused(user, sql, SqlState.INSUFFICIENT_PRIVILEGE, "which reads \"trades\"");
+            }
+        }
+    }
+
+    @Test
     void keepsGrantsExactlyAsLongAsTheRelation() throws InterruptedException {
         execute("CREATE VIEW v AS SELECT 1 AS x; GRANT SELECT ON ALL TABLES IN SCHEMA public TO ann");
         execute(

@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * be checked against a later catalog. Any thread may call it.
  *
  * <p>An administrator's grant suffices to read a relation. Its owner, and those with whom the owner has shared it, must also be
- * able to read the relations that its SQL names. So an analyst cannot pass a feed on, and loses what derives from it with the feed.
+ * able to read the relations that its SQL names, and those of the replaced definitions whose rows share a query's topic. So an analyst
+ * cannot pass a feed on, and loses what derives from it with the feed.
  */
 public final class ReadAccess {
     /** The relations that a text names follow from its syntax alone. The catalog holds the keys. */
@@ -210,6 +211,42 @@ public final class ReadAccess {
             return Optional.empty();
         }
         Optional<QueryEntry> query = CatalogLookup.findQuery(catalog, name);
+        return findCurrentInputs(name, query).map(currentInputs -> {
+            Set<String> inputs = new TreeSet<>(currentInputs);
+            query.ifPresent(current -> catalog.queries().values().stream()
+                    .filter(writer ->
+                            writer.topic().equals(current.topic()) && writer.hasOutput() && !writer.equals(current))
+                    .forEach(writer -> inputs.addAll(listReplacedInputs(writer))));
+            return inputs;
+        });
+    }
+
+    /**
+     * Returns the relations that give the right to the rows of the replaced definition {@code writer}: those that its SQL names if
+     * that still has the same meaning, or else the tables of its plan that have not been dropped.
+     */
+    private Set<String> listReplacedInputs(QueryEntry writer) {
+        LogicalPlan plan = writer.query().plan();
+        Set<String> tableNames = listTableNames(plan).stream()
+                .filter(name -> CatalogLookup.findTable(catalog, name).isPresent())
+                .collect(Collectors.toSet());
+        if (tableNames.stream().allMatch(this::canRead)) {
+            return tableNames;
+        }
+        Set<String> namedInputs = new TreeSet<>();
+        try {
+            LogicalPlan rebound = QueryTranslator.translateQuery(
+                    SqlText.of(writer.sql()),
+                    CatalogLookup.listTables(catalog),
+                    CatalogLookup.collectDefinitions(catalog),
+                    namedInputs::add);
+            return rebound.isEquivalentTo(plan) ? namedInputs : tableNames;
+        } catch (QueryException _) {
+            return tableNames;
+        }
+    }
+
+    private Optional<Set<String>> findCurrentInputs(String name, Optional<QueryEntry> query) {
         try {
             return query.map(QueryEntry::sql)
                     .or(() ->
