@@ -76,7 +76,11 @@ final class ChunkLog {
 
     /** Returns the rows of {@code lane}, which the chunk must have. */
     static long readMask(long chunk, int lane) {
-        return Memory.getLong((chunk & ADDRESS_MASK) + (long) lane * Long.BYTES);
+        return Memory.getLong(getMaskAddress(chunk, lane));
+    }
+
+    static long getMaskAddress(long chunk, int lane) {
+        return (chunk & ADDRESS_MASK) + (long) lane * Long.BYTES;
     }
 
     /** Returns the rows that are in any lane. */

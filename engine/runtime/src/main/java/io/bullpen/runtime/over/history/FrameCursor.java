@@ -82,6 +82,9 @@ public abstract class FrameCursor {
 
         long[] times = {};
 
+        /** Has two elements per run, which are to be loaded in one short loop. */
+        long[] addresses = {};
+
         Walk reserveRuns(int runCount) {
             if (runCount >= runs.length) {
                 int length = runCount + runCount / 2 + 1;
@@ -91,6 +94,7 @@ public abstract class FrameCursor {
                 chunkRows = new long[length];
                 rowSizes = new int[length];
                 remainingBits = new long[length];
+                addresses = new long[2 * length];
             }
             return this;
         }
@@ -222,20 +226,22 @@ public abstract class FrameCursor {
         long[] remainingBits = walk.remainingBits;
         records.findChunks(walk.tileRuns, positions, count, walk.batch, chunks);
         ChunkLog log = history.getChunks();
-        long rowBits = 0;
+        long[] addresses = walk.addresses;
         for (int index = 0; index < count; index++) {
             long chunk = chunks[index];
             int rowSize = log.getRowSize(chunk);
             long firstRow = ChunkLog.getFirstRow(chunk);
-            remainingBits[index] = ChunkLog.readMask(chunk, lane);
-            rowBits += Memory.getByte(
-                    (firstRow & RowFormats.ADDRESS_MASK) + (long) (positions[index] & (CHUNK_ROWS - 1)) * rowSize);
+            addresses[2 * index] = ChunkLog.getMaskAddress(chunk, lane);
+            addresses[2 * index + 1] =
+                    (firstRow & RowFormats.ADDRESS_MASK) + (long) (positions[index] & (CHUNK_ROWS - 1)) * rowSize;
             walk.rowSizes[index] = rowSize;
             chunks[index] = firstRow;
         }
-        Memory.consumeBits(rowBits);
+        for (int index = 0; index < 2 * count; index++) {
+            addresses[index] = Memory.getLong(addresses[index]);
+        }
         for (int index = 0; index < count; index++) {
-            remainingBits[index] &= -1L << positions[index];
+            remainingBits[index] = addresses[2 * index] & -1L << positions[index];
             positions[index] &= -CHUNK_ROWS;
         }
     }
