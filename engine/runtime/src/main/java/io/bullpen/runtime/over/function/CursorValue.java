@@ -47,12 +47,13 @@ public final class CursorValue extends FrameFunction {
             cursor.computeSizes(results.getWords());
             return () -> results;
         }
+        ValueArray values = valueBuffer.get();
         if (function == AggregateFunction.LAG) {
-            cursor.readLeavingValues(columns.getFirst(), arguments.get()[0], valueBuffer.get());
+            values = cursor.readLeavingValues(columns.getFirst(), arguments.get()[0], values);
         } else {
-            cursor.readFirstValues(columns.getFirst(), valueBuffer.get());
+            cursor.readFirstValues(columns.getFirst(), values);
         }
-        rows.getEncoder().decodeValues(valueBuffer.get(), rowCount, results);
+        rows.getEncoder().decodeValues(values, rowCount, results);
         scratchBorrower.returnBuffers();
         return () -> results;
     }

@@ -32,11 +32,11 @@ public abstract class FrameCursor {
     final RowHistory history;
     final TileRecords records;
     final int slotOffset;
+    final BufferPool.Borrower scratchBorrower;
     private final int lane;
     private final long startNanos;
     private final FrameRows rows;
     private final Supplier<Frames> frameBuffer;
-    private final BufferPool.Borrower scratchBorrower;
     private final Supplier<Walk> walkBuffer;
     private long advancedTileNumber;
 
@@ -76,6 +76,10 @@ public abstract class FrameCursor {
         int[] chunkPositions = {};
         long[] chunkRows = {};
         int[] rowSizes = {};
+        int[] keyIds = {};
+
+        /** The low half of the slot of a {@link RingCursor}. */
+        int[] ringStates = {};
 
         /** The rows of the chunk that are in the lane, and have not left. */
         long[] remainingBits = {};
@@ -93,6 +97,8 @@ public abstract class FrameCursor {
                 chunkPositions = new int[length];
                 chunkRows = new long[length];
                 rowSizes = new int[length];
+                keyIds = new int[length];
+                ringStates = new int[length];
                 remainingBits = new long[length];
                 addresses = new long[2 * length];
             }
@@ -100,12 +106,13 @@ public abstract class FrameCursor {
         }
     }
 
-    FrameCursor(Source source) {
+    /** Unless {@code storesPositions}, the subclass defines the low half of a slot, and overrides {@link #locatePreviousFrame}. */
+    FrameCursor(Source source, boolean storesPositions) {
         history = source.history();
         records = history.getTileRecords();
         lane = source.lane();
         startNanos = source.startNanos();
-        slotOffset = history.openCursorSlot(source.name());
+        slotOffset = storesPositions ? history.openCursorSlot(source.name()) : history.getSlots().openSlot(source.name());
         frameBuffer = source.rows().getBorrower().bindBuffer(Frames.class, Frames::new);
         scratchBorrower = source.rows().createScratchBorrower();
         walkBuffer = scratchBorrower.bindBuffer(Walk.class, Walk::new);
@@ -166,8 +173,8 @@ public abstract class FrameCursor {
     /** Writes the size of each row's frame to {@code sizes}. */
     public abstract void computeSizes(long[] sizes);
 
-    /** Replaces {@code target} by a column of the rows that leave, given that column of the rows that enter. */
-    public abstract void readLeavingValues(int column, ValueArray entering, ValueArray target);
+    /** Returns a column of the rows that leave, given that column of the rows that enter. The result is {@code target}, or read-only. */
+    public abstract ValueArray readLeavingValues(int column, ValueArray entering, ValueArray target);
 
     /** Replaces {@code target} by a column of the first row of each frame. The cursor must have been created to find those. */
     public final void readFirstValues(int column, ValueArray target) {
@@ -181,8 +188,9 @@ public abstract class FrameCursor {
         Frames frames = advanceFrames();
         frames.pieceRows = LongArrays.grow(frames.pieceRows, PIECE_ROWS + CHUNK_ROWS, 0);
         int tileRun = rows.readSelection().getTileRuns()[run];
-        int position = getStart(frames.previousSlots[run]);
-        for (int remaining = getSize(frames.previousSlots[run]); remaining > 0; ) {
+        long slot = locatePreviousFrame(frames, run);
+        int position = getStart(slot);
+        for (int remaining = getSize(slot); remaining > 0; ) {
             int count = 0;
             for (; count < Math.min(remaining, PIECE_ROWS); position = (position | (CHUNK_ROWS - 1)) + 1) {
                 long chunk = records.findChunk(tileRun, position);
@@ -206,6 +214,11 @@ public abstract class FrameCursor {
 
     /** Lists the leaving rows in {@code frames}, and stores the new slots. */
     abstract void slideFrames(RowSelection selection, Frames frames, Walk walk);
+
+    /** Returns the size and the position of the previous frame of {@code run}, in the form of a slot. */
+    long locatePreviousFrame(Frames frames, int run) {
+        return frames.previousSlots[run];
+    }
 
     final Frames advanceFrames() {
         Frames frames = frameBuffer.get();
@@ -288,7 +301,7 @@ public abstract class FrameCursor {
     }
 
     /** Returns the slot of the last visible rows of the lane before a run. */
-    private long findPreviousFrame(int tileRun) {
+    final long findPreviousFrame(int tileRun) {
         int visibleStart = KeyRecord.findVisibleStart(records.records[tileRun], startNanos);
         int start = records.runPositions[tileRun];
         int size = 0;

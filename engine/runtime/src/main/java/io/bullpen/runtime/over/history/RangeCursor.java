@@ -29,7 +29,7 @@ public final class RangeCursor extends FrameCursor {
     private final int timeOffset;
 
     public RangeCursor(Source source, Frame frame, boolean findsFirstRows) {
-        super(source);
+        super(source, /* storesPositions= */ true);
         this.findsFirstRows = findsFirstRows;
         Frame.StartRange startRange = frame.startRange();
         precedingNanos = startRange == null ? frame.preceding() : startRange.precedingNanos();
@@ -70,10 +70,11 @@ public final class RangeCursor extends FrameCursor {
     }
 
     @Override
-    public void readLeavingValues(int column, ValueArray entering, ValueArray target) {
+    public ValueArray readLeavingValues(int column, ValueArray entering, ValueArray target) {
         Frames frames = advanceFrames();
         int count = frames.leavingEnds[getRows().readSelection().getRowCount() - 1];
         history.getFormats().readValues(column, frames.leavingRows, count, target);
+        return target;
     }
 
     @Override
