@@ -23,8 +23,6 @@ import io.bullpen.runtime.over.history.FrameCursor;
 import io.bullpen.runtime.over.history.PreviousRowCursor;
 import io.bullpen.runtime.over.history.RangeCursor;
 import io.bullpen.runtime.over.history.Ranks;
-import io.bullpen.runtime.over.history.Retention;
-import io.bullpen.runtime.over.history.RingCursor;
 import io.bullpen.runtime.over.history.RowHistory;
 import io.bullpen.runtime.over.history.RowsCursor;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -42,9 +40,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions of one operator's calls, on the state of its group. */
 final class OperatorCalls {
-    /** The rings of one lane and column have at most this multiple of the rows of its longest frame, however many frames it has. */
-    private static final long MAX_RING_ROWS_PER_ROW = 2;
-
     private final GroupState state;
     private final FrameRows allRows;
     private final Function<GroupCall, FrameRows> demandedRows;
@@ -64,12 +59,7 @@ final class OperatorCalls {
             long startNanos,
             @Nullable Expression demand,
             boolean sharesFrames,
-            @Nullable Expression cachedArgument) {
-        CursorKey cacheArgument(Expression argument) {
-            return new CursorKey(
-                    historyId, lane, frame, rowLimit, findsFirstRows, startNanos, demand, sharesFrames, argument);
-        }
-    }
+            @Nullable Expression cachedArgument) {}
 
     /** Calls that are not in {@code boundNames} only update the stored state. */
     OperatorCalls(
@@ -156,7 +146,7 @@ final class OperatorCalls {
     private FrameFunction createHistoryFunction(GroupCall call, boolean sharesFrames) {
         AggregateCall aggregate = call.getCall().aggregate();
         GroupLayout.Assignment assignment = state.getLayout().getAssignment(call);
-        CursorKey historyKey = new CursorKey(
+        CursorKey key = new CursorKey(
                 assignment.structureId(),
                 assignment.lane(),
                 call.getFrame(),
@@ -168,7 +158,6 @@ final class OperatorCalls {
                 aggregate.function() == AggregateFunction.LAG && call.getFrame().preceding() == 1
                         ? aggregate.argument()
                         : null);
-        CursorKey key = chooseRing(historyKey, call);
         FrameCursor cursor = cursors.computeIfAbsent(key, _ -> createCursor(key, call));
         if (CursorValue.supportsCall(aggregate)) {
             return new CursorValue(aggregate, cursor, assignment.columns());
@@ -182,27 +171,6 @@ final class OperatorCalls {
                 : new SlidingAccumulators(call.getCall(), cursor, assignment.columns());
     }
 
-    /** Returns the key of a {@link RingCursor} for {@code call}, or {@code key} if it cannot or should not have one. */
-    private CursorKey chooseRing(CursorKey key, GroupCall call) {
-        if (key.rowLimit() < 2
-                || key.findsFirstRows()
-                || key.sharesFrames()
-                || call.getLengthClass() > 0
-                || call.listInputs().size() != 1) {
-            return key;
-        }
-        CursorKey ringKey = key.cacheArgument(call.listInputs().getFirst());
-        long ringRowCount = cursors.keySet().stream()
-                .filter(other -> other.historyId() == key.historyId()
-                        && other.lane() == key.lane()
-                        && Objects.equals(other.cachedArgument(), ringKey.cachedArgument()))
-                .mapToLong(CursorKey::rowLimit)
-                .sum();
-        Retention retention = state.getStructure(key.historyId(), RowHistory.class).getRetention();
-        long maxRowCount = MAX_RING_ROWS_PER_ROW * retention.lanes().get(key.lane()).rowCount();
-        return cursors.containsKey(ringKey) || ringRowCount + key.rowLimit() <= maxRowCount ? ringKey : key;
-    }
-
     private FrameCursor createCursor(CursorKey key, GroupCall call) {
         var source = new FrameCursor.Source(
                 key.toString(),
@@ -212,13 +180,7 @@ final class OperatorCalls {
                 demandedRows.apply(call),
                 key.sharesFrames());
         if (key.cachedArgument() != null) {
-            return key.rowLimit() == 1
-                    ? new PreviousRowCursor(source, key.cachedArgument())
-                    : new RingCursor(
-                            source,
-                            Math.toIntExact(key.rowLimit()),
-                            key.cachedArgument(),
-                            state.getLayout().getAssignment(call).columns().getFirst());
+            return new PreviousRowCursor(source, key.cachedArgument());
         }
         return key.frame().unit() == Frame.Unit.ROWS
                 ? new RowsCursor(source, Math.toIntExact(key.rowLimit()), key.findsFirstRows())

@@ -47,13 +47,12 @@ public final class CursorValue extends FrameFunction {
             cursor.computeSizes(results.getWords());
             return () -> results;
         }
-        ValueArray values = valueBuffer.get();
         if (function == AggregateFunction.LAG) {
-            values = cursor.readLeavingValues(columns.getFirst(), arguments.get()[0], values);
+            cursor.readLeavingValues(columns.getFirst(), arguments.get()[0], valueBuffer.get());
         } else {
-            cursor.readFirstValues(columns.getFirst(), values);
+            cursor.readFirstValues(columns.getFirst(), valueBuffer.get());
         }
-        rows.getEncoder().decodeValues(values, rowCount, results);
+        rows.getEncoder().decodeValues(valueBuffer.get(), rowCount, results);
         scratchBorrower.returnBuffers();
         return () -> results;
     }

@@ -76,7 +76,7 @@ public final class SlidingAccumulators extends FrameFunction {
         ValueArray[] entering = arguments.get();
         ValueArray[] leaving = leavingBuffers.stream().map(Supplier::get).toArray(ValueArray[]::new);
         for (int index = 0; index < leaving.length; index++) {
-            leaving[index] = cursor.readLeavingValues(columns.get(index), entering[index], leaving[index]);
+            cursor.readLeavingValues(columns.get(index), entering[index], leaving[index]);
         }
         int[] leavingEnds = cursor.getLeavingEnds();
         int leftCount = 0;

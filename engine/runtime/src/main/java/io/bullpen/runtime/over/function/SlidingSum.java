@@ -140,13 +140,13 @@ public final class SlidingSum extends FrameFunction {
         Scratch scratch = scratchBuffer.get();
         loadPreviousSums(current, selection.getRunCount(), scratch);
         SumDigits sums = sumBuffer.get();
-        ValueArray leaving = cursor.readLeavingValues(column, values.get(), scratch.values);
+        cursor.readLeavingValues(column, values.get(), scratch.values);
         int[] leavingEnds = cursor.getLeavingEnds();
         if (leavingEnds == null) {
-            format.splitDifferences(values.get(), leaving, rowCount, sums, scratch.digits);
+            format.splitDifferences(values.get(), scratch.values, rowCount, sums, scratch.digits);
         } else {
             format.splitValues(values.get(), rowCount, sums);
-            format.splitValues(leaving, leavingEnds[rowCount - 1], scratch.digits);
+            format.splitValues(scratch.values, leavingEnds[rowCount - 1], scratch.digits);
         }
         for (int digit = 0; digit < format.getDigitCount(); digit++) {
             if (leavingEnds != null && leavingEnds[rowCount - 1] > 0) {

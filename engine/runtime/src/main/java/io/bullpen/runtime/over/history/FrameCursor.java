@@ -32,11 +32,11 @@ public abstract class FrameCursor {
     final RowHistory history;
     final TileRecords records;
     final int slotOffset;
-    final BufferPool.Borrower scratchBorrower;
     private final int lane;
     private final long startNanos;
     private final FrameRows rows;
     private final Supplier<Frames> frameBuffer;
+    private final BufferPool.Borrower scratchBorrower;
     private final Supplier<Walk> walkBuffer;
     private long advancedTileNumber;
 
@@ -76,10 +76,6 @@ public abstract class FrameCursor {
         int[] chunkPositions = {};
         long[] chunkRows = {};
         int[] rowSizes = {};
-        int[] keyIds = {};
-
-        /** The low half of the slot of a {@link RingCursor}. */
-        int[] ringStates = {};
 
         /** The rows of the chunk that are in the lane, and have not left. */
         long[] remainingBits = {};
@@ -97,8 +93,6 @@ public abstract class FrameCursor {
                 chunkPositions = new int[length];
                 chunkRows = new long[length];
                 rowSizes = new int[length];
-                keyIds = new int[length];
-                ringStates = new int[length];
                 remainingBits = new long[length];
                 addresses = new long[2 * length];
             }
@@ -106,13 +100,12 @@ public abstract class FrameCursor {
         }
     }
 
-    /** Unless {@code storesPositions}, the subclass defines the low half of a slot, and overrides {@link #locatePreviousFrame}. */
-    FrameCursor(Source source, boolean storesPositions) {
+    FrameCursor(Source source) {
         history = source.history();
         records = history.getTileRecords();
         lane = source.lane();
         startNanos = source.startNanos();
-        slotOffset = storesPositions ? history.openCursorSlot(source.name()) : history.getSlots().openSlot(source.name());
+        slotOffset = history.openCursorSlot(source.name());
         frameBuffer = source.rows().getBorrower().bindBuffer(Frames.class, Frames::new);
         scratchBorrower = source.rows().createScratchBorrower();
         walkBuffer = scratchBorrower.bindBuffer(Walk.class, Walk::new);
@@ -173,8 +166,8 @@ public abstract class FrameCursor {
     /** Writes the size of each row's frame to {@code sizes}. */
     public abstract void computeSizes(long[] sizes);
 
-    /** Returns a column of the rows that leave, given that column of the rows that enter. The result is {@code target}, or read-only. */
-    public abstract ValueArray readLeavingValues(int column, ValueArray entering, ValueArray target);
+    /** Replaces {@code target} by a column of the rows that leave, given that column of the rows that enter. */
+    public abstract void readLeavingValues(int column, ValueArray entering, ValueArray target);
 
     /** Replaces {@code target} by a column of the first row of each frame. The cursor must have been created to find those. */
     public final void readFirstValues(int column, ValueArray target) {
@@ -188,9 +181,8 @@ public abstract class FrameCursor {
         Frames frames = advanceFrames();
         frames.pieceRows = LongArrays.grow(frames.pieceRows, PIECE_ROWS + CHUNK_ROWS, 0);
         int tileRun = rows.readSelection().getTileRuns()[run];
-        long slot = locatePreviousFrame(frames, run);
-        int position = getStart(slot);
-        for (int remaining = getSize(slot); remaining > 0; ) {
+        int position = getStart(frames.previousSlots[run]);
+        for (int remaining = getSize(frames.previousSlots[run]); remaining > 0; ) {
             int count = 0;
             for (; count < Math.min(remaining, PIECE_ROWS); position = (position | (CHUNK_ROWS - 1)) + 1) {
                 long chunk = records.findChunk(tileRun, position);
@@ -214,11 +206,6 @@ public abstract class FrameCursor {
 
     /** Lists the leaving rows in {@code frames}, and stores the new slots. */
     abstract void slideFrames(RowSelection selection, Frames frames, Walk walk);
-
-    /** Returns the size and the position of the previous frame of {@code run}, in the form of a slot. */
-    long locatePreviousFrame(Frames frames, int run) {
-        return frames.previousSlots[run];
-    }
 
     final Frames advanceFrames() {
         Frames frames = frameBuffer.get();
@@ -301,7 +288,7 @@ public abstract class FrameCursor {
     }
 
     /** Returns the slot of the last visible rows of the lane before a run. */
-    final long findPreviousFrame(int tileRun) {
+    private long findPreviousFrame(int tileRun) {
         int visibleStart = KeyRecord.findVisibleStart(records.records[tileRun], startNanos);
         int start = records.runPositions[tileRun];
         int size = 0;

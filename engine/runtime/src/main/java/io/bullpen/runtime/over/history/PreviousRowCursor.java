@@ -36,7 +36,7 @@ public final class PreviousRowCursor extends RowsCursor {
     }
 
     @Override
-    public ValueArray readLeavingValues(int column, ValueArray entering, ValueArray target) {
+    public void readLeavingValues(int column, ValueArray entering, ValueArray target) {
         Frames frames = advanceFrames();
         PreviousValues previous = previousBuffer.get();
         RowSelection selection = getRows().readSelection();
@@ -55,7 +55,6 @@ public final class PreviousRowCursor extends RowsCursor {
         for (int index = 0; index < uncachedRuns.size(); index++) {
             target.copyValues(previous.uncachedValues, index, starts[uncachedRuns.getInt(index)], 1);
         }
-        return target;
     }
 
     @Override

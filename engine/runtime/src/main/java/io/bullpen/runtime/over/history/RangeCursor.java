@@ -29,7 +29,7 @@ public final class RangeCursor extends FrameCursor {
     private final int timeOffset;
 
     public RangeCursor(Source source, Frame frame, boolean findsFirstRows) {
-        super(source, /* storesPositions= */ true);
+        super(source);
         this.findsFirstRows = findsFirstRows;
         Frame.StartRange startRange = frame.startRange();
         precedingNanos = startRange == null ? frame.preceding() : startRange.precedingNanos();
@@ -70,11 +70,10 @@ public final class RangeCursor extends FrameCursor {
     }
 
     @Override
-    public ValueArray readLeavingValues(int column, ValueArray entering, ValueArray target) {
+    public void readLeavingValues(int column, ValueArray entering, ValueArray target) {
         Frames frames = advanceFrames();
         int count = frames.leavingEnds[getRows().readSelection().getRowCount() - 1];
         history.getFormats().readValues(column, frames.leavingRows, count, target);
-        return target;
     }
 
     @Override

@@ -83,15 +83,6 @@ final class RowFormats {
         return bounds[column];
     }
 
-    /** Returns the bytes of the field for the low word of {@code column} in the current format. */
-    int getLowWidth(int column) {
-        return fields[2 * column].getWidth();
-    }
-
-    long getLowBase(int column) {
-        return fields[2 * column].getBase();
-    }
-
     void writeTo(ByteWriter target) {
         Arrays.stream(bounds).forEach(columnBounds -> columnBounds.writeTo(target));
         target.writeVarint(getCurrentFormat());

@@ -53,7 +53,6 @@ public final class RowHistory implements KeyedStructure {
     private final KeyRecord copy;
     private final SlotTable slots;
     private final TileRecords tileRecords;
-    private final List<RecordTable> ringTables = new ArrayList<>();
     private final List<Runnable> growthListeners = new ArrayList<>();
 
     /** The keys whose directories have been full since the last {@link #trimKeys}. */
@@ -168,7 +167,7 @@ public final class RowHistory implements KeyedStructure {
 
     @Override
     public long getLiveBytes() {
-        return records.getLiveBytes() + chunks.getLiveBytes() + slots.getLiveBytes() + ringTables.stream().mapToLong(RecordTable::getLiveBytes).sum();
+        return records.getLiveBytes() + chunks.getLiveBytes() + slots.getLiveBytes();
     }
 
     @Override
@@ -255,14 +254,6 @@ public final class RowHistory implements KeyedStructure {
         int offset = slots.openSlot(name);
         trimmer.addCursor(offset);
         return offset;
-    }
-
-    /** Returns a table that is in no checkpoint, and that loses the record of each key whose rows are all removed. */
-    RecordTable openRings(String cursorName) {
-        RecordTable rings = state.openCacheTable(cursorName);
-        ringTables.add(rings);
-        addRemovalListener(rings::removeRecord);
-        return rings;
     }
 
     RowFormats getFormats() {

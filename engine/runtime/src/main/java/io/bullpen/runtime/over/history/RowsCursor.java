@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A frame of the last {@code limit} rows. The row that leaves it is the one {@code limit} rows before the one that enters. In a long
  * run that is mostly a row of the tile, which the history need not have.
  */
-public sealed class RowsCursor extends FrameCursor permits PreviousRowCursor, RingCursor {
+public sealed class RowsCursor extends FrameCursor permits PreviousRowCursor {
     /** Rows are listed in groups of this size, so that a short run has no branch that depends on its length. */
     private static final int GROUP_ROWS = 4;
 
@@ -26,11 +26,7 @@ public sealed class RowsCursor extends FrameCursor permits PreviousRowCursor, Ri
      * then have all rows of each tile.
      */
     public RowsCursor(Source source, int limit, boolean findsFirstRows) {
-        this(source, limit, findsFirstRows, /* storesPositions= */ true);
-    }
-
-    RowsCursor(Source source, int limit, boolean findsFirstRows, boolean storesPositions) {
-        super(source, storesPositions);
+        super(source);
         this.limit = limit;
         this.findsFirstRows = findsFirstRows;
     }
@@ -57,7 +53,7 @@ public sealed class RowsCursor extends FrameCursor permits PreviousRowCursor, Ri
     }
 
     @Override
-    public ValueArray readLeavingValues(int column, ValueArray entering, ValueArray target) {
+    public void readLeavingValues(int column, ValueArray entering, ValueArray target) {
         Frames frames = advanceFrames();
         int rowCount = getRows().readSelection().getRowCount();
         RowFormats formats = history.getFormats();
@@ -70,7 +66,6 @@ public sealed class RowsCursor extends FrameCursor permits PreviousRowCursor, Ri
             target.copyValues(entering, start - limit, start, row - start);
         }
         formats.readValues(column, frames.leavingRows, row, rowCount, target);
-        return target;
     }
 
     @Override
