@@ -419,3 +419,9 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 - Seen: `EXPLAIN ANALYZE` prints no `actual:` line for a pane that is fused with its window, and `EXPLAIN` says "task" for a shard.
 - Seen: a worker that is killed during its warm-up leaves the `warm-up` topics until the next one.
 - Read: `scripts/record-release` no longer compiles against 0.3.0, because `ReleaseRecorder` uses the new `TaskSettings`. Use the recorder of that commit.
+- Seen: a key table is swept only after it has grown by 2 MiB, so expired state peaks at 3 to 5 MB per table where 0.3.0 stayed under 1 MiB. `ExpiringStateTest`, `KeyTimeoutTest` and `GroupMemoryTest` have bounds at today's sizes, which are above the old ones ([frames](frame-groups.md)).
+- Read: the check of a replaced query's earlier inputs uses the definitions that K35 keeps, so a fix of K35 must keep those inputs. It misses definitions that `RESUME AFTER GAP` has removed, and dropped reference tables.
+- Seen: after a replacement that makes a column nullable, such as `LEFT` to `FULL JOIN`, a `SELECT` from an Avro query fails with "other columns", also for later times.
+- Seen: a time range on `COALESCE` of a `FULL JOIN`'s window ends is refused with internal names in the message. `USING` works.
+- Seen: a view over a reference table cannot be joined or used in `IN`.
+- Seen: `bench --preload` sometimes reports two generations without a fault.

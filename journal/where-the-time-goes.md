@@ -106,3 +106,25 @@ What stands in the way, from a profile of 00b86271 on two cores of that VM, in n
 | 277 | 117 | 129 | 345 | 37 | 96 |
 
 At eecf6710, `OVER` had 153, checkpoints 2, and input and output 547. So three quarters of what input and output gained has gone to frames that keep their rows in pages. The target needs about 780.
+
+## At e5b68385, with one task per worker and all state in pages
+
+The method is that of the previous comparison: three alternating runs on 32 vCPUs of an AMD EPYC, preloaded, in thousands of events per CPU-second in the second half. Every sample equalled the reference.
+
+| | 2c594c4d | e5b68385 | ratio of each pair | target |
+| --- | --- | --- | --- | --- |
+| main job, 4 threads | 804, 964, 966 | 1,181, 1,022, 1,195 | 1.47, **1.06**, 1.24 | 1.5 |
+| mix 42864, 8 threads | 236, 286, 274 | 369, 405, 390 | 1.57, **1.42**, 1.42 | 2.5 |
+| the mix's events per second, millions | 1.70, 2.05, 1.96 | 2.93, 3.21, 3.10 | | |
+| a checkpoint of the main job; of the mix, MB | 57 to 59; 256 to 305 | 125 to 137; 382 to 419 | | |
+| the longest pause for one, in either, ms | 316 | 208 | | 10 |
+
+The host delayed the first run of 2c594c4d. One run of the mix reported two generations, which was not examined.
+
+So the pool and the store made state scale, but barely moved efficiency. What stands in the way:
+
+- [`OVER` on the store](frame-groups.md) became slower, which cancelled most of what [decoding and compression](column-scans.md) gained. It is the largest cost of both workloads.
+- [Sixteen threads](work-items.md) reached 58% of eight times the rate of two, with a full heap. The larger heap has not been measured there.
+- Checkpoints upload whole changed records. [On separate machines](separate-machines.md), which has the table of phases, they load the brokers for which every step waits.
+
+With one of four workers at a tenth of its speed, at 1M events/s, the delay peaked at 1.76, 2.77 and 1.87 s at e5b68385, and at 1.31, 1.84 and 1.41 s at 9ea5656a. No change between them concerns that case, and the output was not verified.
