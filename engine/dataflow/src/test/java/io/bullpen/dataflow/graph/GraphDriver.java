@@ -27,17 +27,29 @@ import java.util.Random;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a scenario on several graphs with random steps, checkpoints, and restores onto other task counts. Half of the tasks have so
  * little memory that they evict their state. Some runs have two replicas of each task, and take each remote message and each step's
  * output from either.
+ *
+ * <p>Work items run one at a time, in a seeded order. {@code -DthreadCount=N} runs them on N threads to find data races, and a seed then
+ * no longer determines the run.
  */
 final class GraphDriver {
     /** Lets a task receive both shared and encoded rows in one step. */
     private static final int TASKS_PER_WORKER = 3;
+
+    private static final int THREAD_COUNT = Integer.getInteger("threadCount", 0);
+    private static final @Nullable Executor THREAD_POOL = THREAD_COUNT == 0
+            ? null
+            : Executors.newFixedThreadPool(
+                    THREAD_COUNT, Thread.ofPlatform().daemon().factory());
 
     private final GraphWorkload workload;
     private final GraphScenario scenario;
@@ -45,7 +57,7 @@ final class GraphDriver {
     private final Random memoryRandom;
     private final CollectedOutput output = new CollectedOutput();
     private final List<Runnable> waitingItems = new ArrayList<>();
-    private final WorkQueue queue = WorkQueue.ofExecutor(waitingItems::add);
+    private final WorkQueue queue = WorkQueue.ofExecutor(THREAD_POOL == null ? waitingItems::add : THREAD_POOL);
     private final int replicaCount;
     /** All tasks of the first replica, and then those of the second. */
     private List<DrivenTask> tasks = List.of();
@@ -155,21 +167,26 @@ final class GraphDriver {
         tasks = started;
     }
 
-    /** Starts each stage for all of {@code steps} before the next stage, so that senders are ahead of receivers. */
+    /**
+     * Starts each stage for all of {@code steps} before the next stage, so that senders are ahead of receivers. With threads, a step does
+     * not wait for the earlier stage of later steps.
+     */
     private void runSteps(List<Step> steps, Deque<EventRow> unreleasedRows) {
-        Map<Step, List<TaskGraph.StageOutput>> outputsByStep = new HashMap<>();
-        for (int stage = 0; stage < tasks.getFirst().graph.getStageCount(); stage++) {
-            List<CompletableFuture<List<TaskGraph.StageOutput>>> outputs = new ArrayList<>();
+        int stageCount = tasks.getFirst().graph.getStageCount();
+        Deque<CompletableFuture<List<TaskGraph.StageOutput>>> running = new ArrayDeque<>();
+        steps.forEach(step -> running.add(Futures.collectAll(startSourceStage(step, unreleasedRows))));
+        for (int nextStage = 1; nextStage <= stageCount; nextStage++) {
+            int stage = nextStage;
+            List<Runnable> deferredStarts = new ArrayList<>();
+            Executor starter = THREAD_POOL == null ? deferredStarts::add : Runnable::run;
             for (Step step : steps) {
-                outputs.add(Futures.collectAll(
-                        stage == 0
-                                ? startSourceStage(step, unreleasedRows)
-                                : startStage(stage, step, outputsByStep.get(step))));
+                List<TaskGraph.StageOutput> outputs = awaitResult(running.removeFirst());
+                collectOutput(outputs);
+                if (stage < stageCount) {
+                    starter.execute(() -> running.add(Futures.collectAll(startStage(stage, step, outputs))));
+                }
             }
-            for (Step step : steps) {
-                outputsByStep.put(step, awaitResult(outputs.removeFirst()));
-                collectOutput(outputsByStep.get(step));
-            }
+            deferredStarts.forEach(Runnable::run);
         }
     }
 
@@ -190,7 +207,7 @@ final class GraphDriver {
 
     /** Runs work items in a random order until {@code future} is done. */
     private <T> T awaitResult(CompletableFuture<T> future) {
-        while (!future.isDone()) {
+        while (THREAD_POOL == null && !future.isDone()) {
             waitingItems.remove(memoryRandom.nextInt(waitingItems.size())).run();
         }
         return Futures.awaitResult(future);
