@@ -14,7 +14,7 @@ import java.util.function.IntConsumer;
 
 /**
  * Discards the rows of a key that have left all frames. A lane with a rare filter would keep many chunks for a few rows each, so
- * such chunks are merged. A cursor into a chunk that is discarded or merged is reset.
+ * such chunks are merged. A cursor into a merged chunk moves with its row, and one into an expired chunk is reset.
  */
 final class HistoryTrimmer {
     private final RecordTable records;
@@ -177,7 +177,6 @@ final class HistoryTrimmer {
             }
         }
         if (mergedCount > 0) {
-            resetCursors(mergedCount);
             mergeChunks(mergedCount);
         }
     }
@@ -206,7 +205,7 @@ final class HistoryTrimmer {
         }
         RowBuffer rows = decoder.decodeRows();
         long[] entries = new long[Math.ceilDiv(rows.rowCount, CHUNK_ROWS)];
-        moveBoundaries(count, entries.length);
+        movePositions(count, entries.length);
         record.discardChunks(count);
         formats.packRows(rows);
         for (int index = 0; index < entries.length; index++) {
@@ -217,17 +216,34 @@ final class HistoryTrimmer {
         record.first -= entries.length * CHUNK_ROWS;
     }
 
-    private void moveBoundaries(int mergedCount, int remainingCount) {
+    /** Moves the boundaries and the cursors. Every cursor has passed the tile, so all rows of its frame are live. */
+    private void movePositions(int mergedCount, int remainingCount) {
         for (int index = 1; index < record.boundaries.size(); index += 2) {
-            int offset = (int) record.boundaries.getLong(index) - record.first;
-            if (offset >>> CHUNK_SHIFT < mergedCount) {
-                int rank = Long.bitCount(liveRows[offset >>> CHUNK_SHIFT] & ~(-1L << offset));
-                for (int chunk = 0; chunk < offset >>> CHUNK_SHIFT; chunk++) {
-                    rank += Long.bitCount(liveRows[chunk]);
-                }
-                record.boundaries.set(index, record.first + (mergedCount - remainingCount) * CHUNK_ROWS + rank);
+            int position = (int) record.boundaries.getLong(index);
+            record.boundaries.set(index, translatePosition(position, mergedCount, remainingCount));
+        }
+        long slotRecord = slots.findRecord(record.keyId);
+        for (int index = 0; slotRecord != Memory.ZEROS && index < cursorOffsets.size(); index++) {
+            long address = slotRecord + cursorOffsets.getInt(index);
+            long slot = Memory.getLong(address);
+            if (FrameCursor.hasStart(slot)) {
+                int start = translatePosition(FrameCursor.getStart(slot), mergedCount, remainingCount);
+                Memory.putLong(address, FrameCursor.toSlot(FrameCursor.getSize(slot), start));
             }
         }
+    }
+
+    /** Returns the position with the same live rows before it, once {@code mergedCount} chunks have become {@code remainingCount}. */
+    private int translatePosition(int position, int mergedCount, int remainingCount) {
+        int offset = position - record.first;
+        if (offset >>> CHUNK_SHIFT >= mergedCount) {
+            return position;
+        }
+        int rank = Long.bitCount(liveRows[offset >>> CHUNK_SHIFT] & ~(-1L << offset));
+        for (int chunk = 0; chunk < offset >>> CHUNK_SHIFT; chunk++) {
+            rank += Long.bitCount(liveRows[chunk]);
+        }
+        return record.first + (mergedCount - remainingCount) * CHUNK_ROWS + rank;
     }
 
     /** Resets the cursors that start in the first {@code chunkCount} chunks. */
