@@ -60,10 +60,44 @@ visit of a key, and the frames of a key rarely share them. Finding the rows is 3
 | Tiles of 512 or 192 keys instead of 2,048 | `OVER` gains up to 7%, and the whole of `standard.sql` loses 4% or 31%. Not adopted |
 | At most 8 lanes per history, or 1, instead of 64 | `standard.sql`: 486 and 577 ns against 484, and 95 and 213 MB per checkpoint against 74. Not adopted |
 
+## A second attempt at the leaving rows
+
+**It gained about 3% to 6% on `standard.sql`, and nothing measurable on mix 42864. `standard.sql` still takes about 1.3 times as long as at eecf6710.**
+
+`bench-graph --tasks 1` with only the `OVER` queries, in nanoseconds per event. All builds of a round ran at the same time on five cores of a
+heavily loaded machine, and changed cores between rounds. The runs cover 15 s and 12 s of event time. All checksums were equal.
+
+| build | `standard.sql`, four rounds | mean | MB of state | mix 42864, two rounds | MB of state |
+| --- | --- | ---: | ---: | --- | ---: |
+| eecf6710 | 337, 368, 359, 464 | 382 | 163 | 1,562, 1,766 | 327 |
+| 983017d9, before | 488, 481, 454, 596 | 505 | 99 | 1,729, 1,760 | 261 |
+| e1a9507c: masks and first rows are loaded in a loop of their own | 464, 444, 443, 549 | 475 | 99 | 1,859, 1,731 | 261 |
+| e1a9507c, and cursors move with merged chunks (**adopted**) | 495, 438, 428, 588 | 487 | 99 | 1,644, 1,759 | 261 |
+| 10af7bd9: e1a9507c, and a ring per frame and key (removed by 6297b3f7) | 412, 434, 446, 550 | 461 | 194 | 1,740, 1,795 | 333 |
+
+Moving the cursors is below this noise. It was adopted because it removes `findPreviousFrame` and `sumPreviousFrame` from the profile, where they were 2.4% of `OVER`.
+The ring was checked only by these checksums. It gained 3% over e1a9507c for twice the state, which includes filling the rings for the first time.
+
+Per event, `standard.sql` has 0.13 visits of a key, 1.9 runs of a frame and 10.5 rows of a frame. Rows leave in 1.03 runs, 60% of which have one or two rows.
+A loop with nothing but loads takes 11 ns per cache miss in 100 MB on this machine, and `Unsafe` is no faster there than `Memory`. So an estimated
+4.3 misses per event explain only 50 of the 235 ns of `OVER`. **The guess that dependent misses dominate was wrong**: with one miss instead of
+up to four, the ring still spent 37 ns per event in its loop over short runs. The profile is flat, and no method has more than a tenth of `OVER`.
+
+| failed attempt | profile of `standard.sql`, one run each, where `OVER` is about 105 |
+| --- | --- |
+| Division of averages with the Vector API | 6.9 → 6.8, although a microbenchmark halved |
+| The same, multiplying where all frames are full | 7.2 → 5.7, which is less than 1% of the graph |
+| Prefetching each run's leaving rows while listing them | `slideFrames`: 42 → 63, because few misses overlap |
+| Returning the buffers of cursors and sums to the pool early | no change of the sum |
+| Prefetching the next chunk of runs that cross one; one pass per cache line over open chunks; a separate loop over slots | no change of the sum |
+
 ## What remains
 
-1. For short `ROWS` frames on keys that are visited often, a ring per filter needs about 24 lines per visit where this needs 39, by count.
-   It could be a cache beside the history, at twice the memory. A queue of the next leaving values in each slot would need about 20.
+1. The cost per run, rather than per miss. An untested design: start from the ring of 10af7bd9, and where runs are short replace its loop per run by one over all
+   rows, as `accumulateChanges` does, with an address per run that wraps without a branch. That loop can also update the sum, and needs no prefetch.
+   The estimate is 12% of `standard.sql`. To pay for its memory the ring must replace the history for such frames, with the rings of
+   one filter shared by all lengths. A queue of leaving values in each slot would gain only about 10 ns per event, by the counts above.
+   In mix 42864, appending, trimming and sweeping cost more than leaving rows: per event, 0.09 records are created and 0.11 are resized.
 2. A key with few rows pays 32 bytes and 8 per lane in each history. With 500,000 keys those records are most of a checkpoint. Masks could be as wide as the open chunk.
 3. A lane without a filter needs neither a mask nor a cursor.
 4. The constants of `CostModel` for `Over` were not calibrated again.
