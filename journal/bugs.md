@@ -425,3 +425,6 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 - Seen: a time range on `COALESCE` of a `FULL JOIN`'s window ends is refused with internal names in the message. `USING` works.
 - Seen: a view over a reference table cannot be joined or used in `IN`.
 - Seen: `bench --preload` sometimes reports two generations without a fault.
+- Seen once each: the heap was exhausted and a task stopped, with four threads and `--worker-heap 600m` (61 queries of mix 88011 at 50,000 events/s) or `800m` (many keys at 8,000 events/s). Both recovered with equal output. Probably K32.
+- Seen once: a single-row `INSERT ... ON CONFLICT` took 20 s on saturated cores, while standbys were added and removed. Possibly K30.
+- Seen: the reference evaluates a table join before a `WHERE` on the stream, so `verify` did not finish 376,000 rows with about 500 matches each in 8 minutes. Filtering in a subquery avoids it.

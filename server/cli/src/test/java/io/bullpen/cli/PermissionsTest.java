@@ -245,7 +245,8 @@ class PermissionsTest {
                 "sectors");
         addStatement(reads, "SHOW WATERMARKS", "feed", "feed");
         addStatement(reads, "SHOW TASKS", "worker-1", "feed");
-        addStatement(reads, "SELECT detail FROM bullpen_queries", "late topic", "totals", "feed");
+        // The notices of the late record and of the silent partition both name the table. Only the first expires.
+        addStatement(reads, "SELECT detail FROM bullpen_queries", "of feed", "totals", "feed");
         for (String relation : RELATIONS) {
             addStatement(reads, "DESCRIBE " + relation, "VARCHAR", relation);
             addStatement(
