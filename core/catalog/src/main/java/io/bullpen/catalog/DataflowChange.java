@@ -39,7 +39,15 @@ public sealed interface DataflowChange {
     @Stored("ActivateGeneration")
     record ActivateGeneration(
             @Stored("slots") SlotChanges slots,
-            @Stored("recovery") Generation.Recovery recovery) implements OfGeneration {}
+            @Stored("recovery") Generation.Recovery recovery,
+
+            @Stored(value = "placement", defaultJson = ShardPlacement.CONSECUTIVE_JSON)
+            ShardPlacement placement)
+            implements OfGeneration {
+        public ActivateGeneration(SlotChanges slots, Generation.Recovery recovery) {
+            this(slots, recovery, ShardPlacement.CONSECUTIVE);
+        }
+    }
 
     /** Starts a standby of the active generation. {@code slots} are relative to {@link Catalog#listAssignedSlots}. */
     @Stored("AddStandby")

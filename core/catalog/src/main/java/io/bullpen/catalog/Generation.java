@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     that has {@code number}.
  * @param lastNumber the highest number that any generation of the dataflow has had
  * @param writers those of {@code tasks}
+ * @param placement which of {@code tasks} compute each shard
  */
 public record Generation(
         @Stored("number") int number,
@@ -34,9 +35,12 @@ public record Generation(
         @Stored(value = "lastNumber", defaultJson = "0") int lastNumber,
 
         @Stored(value = "writers", defaultJson = WriterEpochs.INITIAL_JSON)
-        WriterEpochs writers) {
+        WriterEpochs writers,
+
+        @Stored(value = "placement", defaultJson = ShardPlacement.CONSECUTIVE_JSON)
+        ShardPlacement placement) {
     public Generation(int number, boolean active, List<TaskSlot> tasks, Recovery recovery) {
-        this(number, active, tasks, recovery, List.of(), number, WriterEpochs.INITIAL);
+        this(number, active, tasks, recovery, List.of(), number, WriterEpochs.INITIAL, ShardPlacement.CONSECUTIVE);
     }
 
     public Generation {
@@ -47,7 +51,7 @@ public record Generation(
      * The worker that runs a task. In formats 1 to 3, a worker had a task with one shard for each thread.
      *
      * @param incarnation distinguishes the processes that have had {@code workerId}
-     * @param shardCount the shards that the task computes, which follow those of the preceding task
+     * @param shardCount the shards that the task owns
      */
     @JsonIgnoreProperties("threadIndex")
     public record TaskSlot(
@@ -154,7 +158,7 @@ public record Generation(
     }
 
     public ShardMap createShardMap() {
-        return new ShardMap(tasks);
+        return new ShardMap(tasks, placement);
     }
 
     public Set<String> listWorkerIds() {
@@ -172,14 +176,21 @@ public record Generation(
             case DataflowChange.ProposeGeneration _ -> proposeSuccessor();
             case DataflowChange.ActivateGeneration activation
             when state instanceof GenerationState.Proposed ->
-                activateTasks(activation.slots().applyTo(assignedSlots), activation.recovery());
+                activateTasks(activation.slots().applyTo(assignedSlots), activation.placement(), activation.recovery());
             case DataflowChange.AddStandby addition
             when state instanceof GenerationState.Running ->
                 addStandby(addition.slots().applyTo(assignedSlots), addition.checkpoint());
             case DataflowChange.RemoveStandby(int removed)
             when state instanceof GenerationState.Running ->
                 new Generation(
-                        number, true, tasks, recovery, selectStandbys(other -> other != removed), lastNumber, writers);
+                        number,
+                        true,
+                        tasks,
+                        recovery,
+                        selectStandbys(other -> other != removed),
+                        lastNumber,
+                        writers,
+                        placement);
             // The other standbys end, because they may be ahead of the one that takes over, and so of its next cut.
             case DataflowChange.ProposeTakeover(int successor)
             when state instanceof GenerationState.Running ->
@@ -190,14 +201,16 @@ public record Generation(
                         recovery,
                         selectStandbys(other -> other == successor),
                         lastNumber,
-                        writers);
+                        writers,
+                        placement);
             case DataflowChange.CompleteTakeover(Recovery start)
             when state instanceof GenerationState.TakingOver(Generation successor) ->
-                activateTasks(successor.tasks, start);
+                activateTasks(successor.tasks, successor.placement, start);
             // A standby may not have reached the checkpoint at which the queries will fail.
             case DataflowChange.RetireWriters(List<WriteFailure> failures)
             when state instanceof GenerationState.Running || state instanceof GenerationState.Isolating ->
-                new Generation(number, true, tasks, recovery, List.of(), lastNumber, writers.startEpoch(failures));
+                new Generation(
+                        number, true, tasks, recovery, List.of(), lastNumber, writers.startEpoch(failures), placement);
             case DataflowChange.CompleteIsolation(Checkpoint checkpoint)
             when state instanceof GenerationState.Isolating ->
                 new Generation(
@@ -207,7 +220,8 @@ public record Generation(
                         recovery.withCheckpoint(checkpoint),
                         List.of(),
                         lastNumber,
-                        writers.completeIsolation());
+                        writers.completeIsolation(),
+                        placement);
             default ->
                 throw new IllegalStateException("%s is impossible for generation %d, which is %s"
                         .formatted(
@@ -218,12 +232,13 @@ public record Generation(
     }
 
     Generation proposeSuccessor() {
-        return new Generation(lastNumber + 1, false, tasks, recovery, List.of(), lastNumber + 1, writers);
+        return new Generation(lastNumber + 1, false, tasks, recovery, List.of(), lastNumber + 1, writers, placement);
     }
 
     Generation withAddedRows(RowCounts added) {
         RowCounts sums = RowCounts.sumCounts(List.of(recovery.rowCounts(), added), _ -> true);
-        return new Generation(number, active, tasks, recovery.withRowCounts(sums), standbys, lastNumber, writers);
+        return new Generation(
+                number, active, tasks, recovery.withRowCounts(sums), standbys, lastNumber, writers, placement);
     }
 
     private Generation addStandby(List<TaskSlot> slots, Checkpoint checkpoint) {
@@ -231,7 +246,7 @@ public record Generation(
         Generation added = new Generation(lastNumber + 1, false, slots, start);
         List<Generation> all =
                 Stream.concat(standbys.stream(), Stream.of(added)).toList();
-        return new Generation(number, true, tasks, recovery, all, added.number, writers);
+        return new Generation(number, true, tasks, recovery, all, added.number, writers, placement);
     }
 
     private List<Generation> selectStandbys(IntPredicate numberFilter) {
@@ -240,7 +255,7 @@ public record Generation(
                 .toList();
     }
 
-    private Generation activateTasks(List<TaskSlot> slots, Recovery start) {
-        return new Generation(number, true, slots, start, List.of(), lastNumber, WriterEpochs.INITIAL);
+    private Generation activateTasks(List<TaskSlot> slots, ShardPlacement shards, Recovery start) {
+        return new Generation(number, true, slots, start, List.of(), lastNumber, WriterEpochs.INITIAL, shards);
     }
 }
