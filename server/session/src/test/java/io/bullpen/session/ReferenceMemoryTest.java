@@ -124,7 +124,8 @@ class ReferenceMemoryTest extends SessionFixture {
                 20,
                 List.of(),
                 byteCount,
-                WorkerPerformance.UNKNOWN)));
+                WorkerPerformance.UNKNOWN,
+                "")));
     }
 
     private static String formatRange(String template, int start, int end) {

@@ -89,7 +89,7 @@ class StatusStatementsTest extends SessionFixture {
     @Test
     void listsWorkersAndTaskMetrics() throws Exception {
         reportStalledTask();
-        assertThat(queryRows("SHOW WORKERS")).containsExactly("w1|host:1|active|1|1|20|active|0|f|100|0|NULL");
+        assertThat(queryRows("SHOW WORKERS")).containsExactly("w1|host:1|active|1|1|20|active|0|f|100|0|NULL|NULL");
         assertThat(queryRows("SHOW TASKS", "worker", "late_records", "steps", "checkpoint_bytes"))
                 .containsExactly("w1|3|0|NULL");
         assertThat(queryRows("EXPLAIN ANALYZE QUERY q"))

@@ -55,6 +55,13 @@ public final class WorkerCommand implements Callable<Integer> {
             Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory());
 
     @Option(
+            names = "--zone",
+            paramLabel = "NAME",
+            description =
+                    "The availability zone, rack or machine whose workers can fail together. Copies of a shard are placed in different ones.")
+    private String zone = "";
+
+    @Option(
             names = "--memory",
             paramLabel = "SIZE",
             description =
@@ -108,7 +115,7 @@ public final class WorkerCommand implements Callable<Integer> {
         String id = node.resolveId(environment);
         CpuMeter cpuMeter = ProcessCpuMeter.start(new ThreadScheduler("cpu-meter"));
         Worker worker = new Worker(
-                id, environment, threadCount, ThreadScheduler::new, cpuMeter, settings, warmUpLimit.toMillis());
+                id, zone, environment, threadCount, ThreadScheduler::new, cpuMeter, settings, warmUpLimit.toMillis());
         HeapMonitor.monitorHeap(worker.getMemoryAccount());
         worker.setScanner(new SegmentScanner(environment.log(), threadCount, InstantSource.system()));
         worker.start();

@@ -254,7 +254,8 @@ public record ClusterStatus(
             long heartbeatAgeMillis,
             List<TaskStatus> tasks,
             long stateMemoryBytes,
-            WorkerPerformance performance) {
+            WorkerPerformance performance,
+            String zone) {
         /** Sets {@code stateMemoryBytes} to 0, which means unknown. */
         public WorkerStatus(
                 String id,
@@ -264,7 +265,7 @@ public record ClusterStatus(
                 boolean warming,
                 long heartbeatAgeMillis,
                 List<TaskStatus> tasks) {
-            this(id, address, threadCount, state, warming, heartbeatAgeMillis, tasks, 0, WorkerPerformance.UNKNOWN);
+            this(id, address, threadCount, state, warming, heartbeatAgeMillis, tasks, 0, WorkerPerformance.UNKNOWN, "");
         }
 
         public List<TaskStatus> listActiveTasks() {

@@ -11,9 +11,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Passes the workers' messages to their {@link Member}s, and answers which of them can have tasks. */
@@ -202,7 +204,32 @@ public final class Membership {
                     .toList();
             usable.forEach(Member::endExclusion);
         }
-        return usable.stream().map(Member::createSlot).toList();
+        // A copy then fills one zone before it takes another, which leaves the others to its replicas.
+        return usable.stream()
+                .sorted(Comparator.comparing(member -> member.getIdentity().zone()))
+                .map(Member::createSlot)
+                .toList();
+    }
+
+    /** Returns true if the workers with these IDs are known to be in one zone. */
+    boolean sharesZone(String workerId, String otherId) {
+        return !getZone(workerId).isEmpty() && getZone(workerId).equals(getZone(otherId));
+    }
+
+    /** Returns the IDs of the workers that would fail together with a worker of {@code copy}. */
+    Set<String> listZoneWorkerIds(Generation copy) {
+        Set<String> zones = copy.listWorkerIds().stream()
+                .map(this::getZone)
+                .filter(zone -> !zone.isEmpty())
+                .collect(Collectors.toSet());
+        return members.keySet().stream()
+                .filter(id -> zones.contains(getZone(id)))
+                .collect(Collectors.toSet());
+    }
+
+    private String getZone(String workerId) {
+        Member member = members.get(workerId);
+        return member == null ? "" : member.getIdentity().zone();
     }
 
     private boolean isTermNew() {

@@ -115,12 +115,16 @@ final class SlotAllocator {
     /** Returns true if a replica that replaced {@code standby} would have other workers. */
     boolean hasAlternative(Generation standby) {
         Set<String> workerIds = standby.listWorkerIds();
-        List<Generation> others = dataflow.listCopies().stream()
-                .filter(copy -> copy.number() != standby.number())
-                .toList();
-        return chooseReplicaSlots(others, workerIds).stream()
+        return chooseReplacementSlots(standby, workerIds).stream()
                 .flatMap(List::stream)
                 .anyMatch(slot -> !workerIds.contains(slot.workerId()));
+    }
+
+    /** Returns true if a replica that replaced {@code standby} would have none of {@code workerIds}. */
+    boolean canAvoid(Generation standby, Set<String> workerIds) {
+        return chooseReplacementSlots(standby, workerIds)
+                .filter(slots -> slots.stream().noneMatch(slot -> workerIds.contains(slot.workerId())))
+                .isPresent();
     }
 
     /** Returns true if {@code standby} has the size of a replica, and {@code 'replicas'} allows it. */
@@ -134,6 +138,14 @@ final class SlotAllocator {
                 .filter(copy -> copy.number() < standby.number())
                 .toList();
         return hasUsableSlots(standby) && threads.streamThreads(standby).allMatch(selectReplicaThreads(older));
+    }
+
+    private Optional<List<Generation.TaskSlot>> chooseReplacementSlots(
+            Generation standby, Set<String> avoidedWorkerIds) {
+        List<Generation> others = dataflow.listCopies().stream()
+                .filter(copy -> copy.number() != standby.number())
+                .toList();
+        return chooseReplicaSlots(others, avoidedWorkerIds);
     }
 
     private Optional<List<Generation.TaskSlot>> chooseReplicaSlots(

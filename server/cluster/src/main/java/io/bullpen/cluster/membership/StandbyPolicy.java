@@ -11,8 +11,10 @@ import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.cluster.protocol.RoundTrips;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scope;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -123,7 +125,8 @@ final class StandbyPolicy {
             }
             boolean needed = moving
                     ? allocator.isWellPlaced(standby) || (evacuating && allocator.canReplace(standby, active))
-                    : allocator.isReplica(standby) || isLastResort(standby, allocator);
+                    : (allocator.isReplica(standby) && !canLeaveZone(standby, active, allocator))
+                            || isLastResort(standby, allocator);
             boolean lagging = !moving
                     && getMonitor(standby).hasFallenBehind()
                     && !hasBacklog(dataflow, status)
@@ -157,7 +160,7 @@ final class StandbyPolicy {
         Optional<List<Generation.TaskSlot>> slots = !allocator.isWellPlaced(active)
                 ? Optional.of(allocator.chooseSuccessorSlots(active))
                         .filter(_ -> active.standbys().isEmpty())
-                : allocator.chooseReplicaSlots(laggingWorkerIds).filter(_ -> !hasBacklog(dataflow, status));
+                : allocator.chooseReplicaSlots(listAvoidedWorkerIds(active)).filter(_ -> !hasBacklog(dataflow, status));
         // A degraded worker soon either recovers, or is slow and no longer offered.
         if (slots.isEmpty()
                 || slots.get().stream().anyMatch(slot -> membership.isDegraded(slot) && !membership.isSlow(slot))
@@ -216,6 +219,18 @@ final class StandbyPolicy {
         linkBackoff.onTakeover();
         return fastest.map(standby ->
                 proposeTakeover(dataflow, standby, "a link between its workers adds %d ms".formatted(extraMillis)));
+    }
+
+    private Set<String> listAvoidedWorkerIds(Generation active) {
+        Set<String> workerIds = new HashSet<>(laggingWorkerIds);
+        workerIds.addAll(membership.listZoneWorkerIds(active));
+        return workerIds;
+    }
+
+    /** Returns true if {@code standby} shares a zone with {@code active}, and its replacement would not. */
+    private boolean canLeaveZone(Generation standby, Generation active, SlotAllocator allocator) {
+        return !Collections.disjoint(standby.listWorkerIds(), membership.listZoneWorkerIds(active))
+                && allocator.canAvoid(standby, listAvoidedWorkerIds(active));
     }
 
     private boolean isImpaired(Generation copy) {

@@ -76,6 +76,7 @@ record WorkerListing(Scheduler clock, Map<String, Member> members) {
                 member.getDetector().measureHeartbeatAgeMillis(),
                 failed ? List.of() : member.getHeartbeat().tasks(),
                 worker.stateMemoryBytes(),
-                failed ? WorkerPerformance.UNKNOWN : member.getSpeed().describePerformance());
+                failed ? WorkerPerformance.UNKNOWN : member.getSpeed().describePerformance(),
+                worker.zone());
     }
 }

@@ -131,10 +131,19 @@ public sealed interface NodeMessage {
      * One worker process. A later process with the same {@code id} has another {@code incarnation}.
      *
      * @param stateMemoryBytes the part of its heap that state may keep, or 0 if unknown
+     * @param zone the workers that can fail together have the same one. It is empty if unknown.
+     * @param maxSingleRowTasks the most tasks that exchange rows without relays, or 0 if unknown
      */
-    record WorkerIdentity(String id, long incarnation, String address, int threadCount, long stateMemoryBytes) {
+    record WorkerIdentity(
+            String id,
+            long incarnation,
+            String address,
+            int threadCount,
+            long stateMemoryBytes,
+            String zone,
+            int maxSingleRowTasks) {
         public WorkerIdentity(String id, long incarnation, String address, int threadCount) {
-            this(id, incarnation, address, threadCount, 0);
+            this(id, incarnation, address, threadCount, 0, "", 0);
         }
     }
 

@@ -95,11 +95,13 @@ public final class Worker implements AutoCloseable {
     /**
      * Creates a worker whose tasks share {@code threadCount} threads.
      *
+     * @param zone is {@link NodeMessage.WorkerIdentity#zone}
      * @param threadFactory takes the name of a thread
      * @param warmUpLimitMillis the longest time for which a plan runs on synthetic rows; 0 disables that
      */
     public Worker(
             String id,
+            String zone,
             NodeEnvironment environment,
             int threadCount,
             Function<String, Scheduler> threadFactory,
@@ -112,7 +114,9 @@ public final class Worker implements AutoCloseable {
                 incarnation,
                 environment.transport().getAddress(),
                 threadCount,
-                settings.getMaxHeapStateBytes() * threadCount);
+                settings.getMaxHeapStateBytes() * threadCount,
+                zone,
+                settings.maxSingleRowTasks());
         this.environment = environment;
         this.cpuMeter = cpuMeter;
         protocolThreads = IntStream.range(0, Math.ceilDiv(threadCount, THREADS_PER_PROTOCOL_THREAD))

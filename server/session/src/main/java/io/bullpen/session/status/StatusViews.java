@@ -271,6 +271,7 @@ public record StatusViews(Catalog catalog, ReadAccess access, ClusterStatus stat
                         "busy_percent",
                         worker -> Math.round(100 * worker.performance().utilization()))
                 .addText("detail", worker -> worker.performance().slowness())
+                .addText("zone", worker -> worker.zone().isEmpty() ? null : worker.zone())
                 .build();
     }
 

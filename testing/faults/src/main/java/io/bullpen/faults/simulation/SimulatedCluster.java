@@ -45,6 +45,7 @@ public final class SimulatedCluster {
     private final SortedMap<String, CoordinatorNode> coordinators = new TreeMap<>();
     private final SortedMap<String, Worker> workers = new TreeMap<>();
 
+    private final Map<String, String> zonesByNode = new TreeMap<>();
     private @Nullable SimulatedBlobStore blobs;
 
     private record CoordinatorNode(
@@ -104,6 +105,15 @@ public final class SimulatedCluster {
         coordinator.start();
     }
 
+    /** Sets the {@code --zone} of the processes of worker {@code name} that start later. */
+    public void setZone(String name, String zone) {
+        zonesByNode.put(name, zone);
+    }
+
+    public String getZone(String name) {
+        return zonesByNode.getOrDefault(name, "");
+    }
+
     public void startWorker(String name, int threadCount) {
         startWorker(name, name, threadCount);
     }
@@ -112,6 +122,7 @@ public final class SimulatedCluster {
         NodeEnvironment environment = replaceProcess(name);
         Worker worker = new Worker(
                 workerId,
+                getZone(name),
                 environment,
                 threadCount,
                 _ -> getProcess(name).createThread(),

@@ -57,6 +57,7 @@ class ForeignClusterTest extends ClusterFixture implements ClusterInternals {
         TaskSettings settings = TaskSettings.forHeap(64 << 20, spillDirectory);
         new Worker(
                         "copied-worker",
+                        "",
                         environment,
                         1,
                         _ -> environment.scheduler(),
