@@ -270,7 +270,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N230 | A secured local cluster with an Ed25519 `node.key` does not start | fixed | `BrokerLoginTest.givesBrokersAnEcKeyIfTheNodeKeyIsEd25519` | [N230-ed25519-key-stops-broker](bugs/N230-ed25519-key-stops-broker.md) |
 | N225a | `'earliest'` and `'latest'` can begin with a partial window | partly fixed | `ExpiredStartTest.omitsThePartialWindowsOfAnEarliestQuery`, `omitsTheWindowsUpToThePresentInAnUnreadEmptyTopic`, `omitsThePartialWindowAfterSomeLateFirstRows`; expected failure `omitsThePartialWindowAfterManyLateFirstRows` | [N225a-earliest-estimates-expired-rows](bugs/N225a-earliest-estimates-expired-rows.md) |
 | N231 | future records close no window, even after their time has passed | fixed | `ReplayedFeedTest.closesTheWindowsOfFutureRecordsOnceTheirTimeHasPassed` | [N231-future-records-close-no-window](bugs/N231-future-records-close-no-window.md) |
-| N232 | RESUME AFTER GAP takes a lagging producer's rows for the end of the gap | partly fixed | `ReplayedFeedTest.commitsNoPartialWindowIfALaggingProducerFollowsAGap`; expected failure `commitsNoPartialWindowIfTheLaggingRowsExceedTheScan` | [N232-gap-end-after-long-late-run](bugs/N232-gap-end-after-long-late-run.md) |
+| N232 | RESUME AFTER GAP takes a lagging producer's rows for the end of the gap | partly fixed | `ReplayedFeedTest.commitsNoPartialWindowIfALaggingProducerFollowsAGap`, `commitsNoPartialWindowIfTheLaggingRowsExceedTheFirstScan` | [N232-gap-end-after-long-late-run](bugs/N232-gap-end-after-long-late-run.md) |
 | N233 | 'idle-timeout' makes the rest of a paused backfill late | fixed | `ReplayedFeedTest.makesNoRecordOfAPausedBackfillLate`, `closesALongWindowOnTimeAfterAnOutage` | [N233-idle-timeout-overtakes-backfill](bugs/N233-idle-timeout-overtakes-backfill.md) |
 | N234 | a new query skips future records that a dropped query had read | fixed | `ReplayedFeedTest.readsTheFutureRecordsThatADroppedQueryHadPassed` | [N234-mark-ignores-clock-lead](bugs/N234-mark-ignores-clock-lead.md) |
 | N235 | An error in a LOCF value does not remove its row from later operators | fixed for new queries | `WindowExamplesTest.removesARowWhoseCarriedValueIsAnErrorFromALaterWindow` | [N235-carried-error-not-filtered](bugs/N235-carried-error-not-filtered.md) |

@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /** Finds out which source records a failed dataflow has lost. */
 public record SourceLoss(LogService log, Executor executor, StreamEntry stream) {
@@ -39,8 +40,11 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
     /** The first record alone could be late, and so lie below the lost ones. */
     private static final int SCANNED_OFFSET_COUNT = 100;
 
-    /** Many records can share one time, so the search for ordered rows goes further. */
-    private static final int MAX_ORDERED_OFFSET_COUNT = 10_000;
+    /** Many records can share one time, so the search for ordered rows reads this many at once. */
+    private static final int ORDERED_OFFSET_COUNT = 10_000;
+
+    /** Bounds that search in all partitions together. */
+    private static final int MAX_TOTAL_OFFSET_COUNT = 4_000_000;
 
     /** Returns true if a record below one of the {@code retained} {@code readPositions} was truncated. */
     public CompletableFuture<Boolean> checkTruncated(
@@ -208,7 +212,7 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
                     point.offset()
                             + (stream.table().maxFutureSkewNanos() == null
                                     ? SCANNED_OFFSET_COUNT
-                                    : MAX_ORDERED_OFFSET_COUNT),
+                                    : ORDERED_OFFSET_COUNT),
                     retained.get(point.partition()).end());
             ranges.set(point.partition(), new OffsetRange(point.offset(), endOffset));
         }
@@ -228,7 +232,10 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
                 eventTimes.accept(classifier.getTimeNanos() + stream.table().latenessNanos() + 1);
             }
         };
-        return TopicScanner.scanRanges(log, executor, stream, ranges, visitor).thenApply(_ -> {
+        long maxOffsetCount = MAX_TOTAL_OFFSET_COUNT / Math.max(1, firstPoints.size());
+        IntPredicate needsMoreRows = partition -> orderedRows.containsKey(partition)
+                && orderedRows.get(partition).canEndWithJump(nowNanos - Objects.requireNonNull(maxSkewNanos));
+        return scanWhile(ranges, retained, maxOffsetCount, needsMoreRows, visitor).thenApply(_ -> {
             orderedRows.forEach((partition, rows) -> appendTimes.putIfAbsent(
                     partition,
                     Math.min(
@@ -237,6 +244,30 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
             return firstPoints.stream()
                     .mapToLong(point -> boundEventNanos(appendTimes.getOrDefault(point.partition(), nowNanos)))
                     .reduce(eventTimes.getMax(), Math::max);
+        });
+    }
+
+    /** Scans {@code ranges}, and continues up to {@code maxOffsetCount} offsets in each partition that {@code needsMoreRows}. */
+    private CompletableFuture<Void> scanWhile(
+            List<OffsetRange> ranges,
+            List<OffsetRange> retained,
+            long maxOffsetCount,
+            IntPredicate needsMoreRows,
+            TopicScanner.Visitor visitor) {
+        if (ranges.stream().allMatch(range -> range.start() >= range.end())) {
+            return CompletableFuture.allOf();
+        }
+        return TopicScanner.scanRanges(log, executor, stream, ranges, visitor).thenCompose(reached -> {
+            long remainingCount = maxOffsetCount - ORDERED_OFFSET_COUNT;
+            List<OffsetRange> next = new ArrayList<>(Collections.nCopies(ranges.size(), new OffsetRange(0, 0)));
+            for (int partition = 0; partition < ranges.size() && remainingCount > 0; partition++) {
+                long offset = ranges.get(partition).end();
+                if (offset > 0 && reached.get(partition) == offset && needsMoreRows.test(partition)) {
+                    long endOffset = Math.min(offset + ORDERED_OFFSET_COUNT, retained.get(partition).end());
+                    next.set(partition, new OffsetRange(offset, endOffset));
+                }
+            }
+            return scanWhile(next, retained, remainingCount, needsMoreRows, visitor);
         });
     }
 

@@ -98,8 +98,7 @@ class ReplayedFeedTest extends ReplayedFeedFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "N232", message = "windows after the gap")
-    void commitsNoPartialWindowIfTheLaggingRowsExceedTheScan() {
+    void commitsNoPartialWindowIfTheLaggingRowsExceedTheFirstScan() {
         resumeAfterGap(150_000, 12_000);
     }
 
