@@ -46,10 +46,25 @@ does not have. `NULL AND error` is an error, so a NULL bound excludes nothing if
 | the same `LAG`, joined with 100,000 alerts whose level it crosses | 228 |
 | one-second bars, joined with 1,000 funds of 500 holdings and summed | 75 |
 
+## Rows from a topic
+
+The leader reads the topic, and records each batch as an ordinary change with its offsets, in one transaction. Workers that read the topic themselves would need a watermark for it, and its retention would bound every replay.
+
+| problem | choice | rejected |
+| --- | --- | --- |
+| A tombstone has only a key, in any encoding | Decode it as the primary key, and check on every upsert that this gives the row's key | Storing each row's Kafka key, which needs a second index |
+| An invalid record | Skip it and report it | Stopping, which makes every other row stale for one bad record |
+| Compaction removed a tombstone before it was read | When unread offsets are missing, delete the rows whose keys the topic lacks | A reload, which would show old values until it ends |
+| A statement restarts if any table's rows change | A table with a topic is exempt, in both directions | One queue for both, which a slow statement would block |
+
+## Changes at a stated time
+
+Versions are ranges of one append-only storage. A future change in it would make every earlier change copy the table, all day before a split. `ChangeSchedule` keeps such changes beside the storage, and the first
+step that needs one appends it. An ordinary edit whose time turns out to lie after a scheduled change is computed again, because it has read the rows without it.
+
 ## What remains
 
 1. The index uses the terms of `ON` only, and no `OR`. The cost model assumes one match per row. The join does not yield within a step, and its index is not counted as memory.
 2. A table join gives up the stream's exchange that other queries share, and forces a merge before the output, also for `EXISTS`, which repeats no row.
 3. `EXISTS` on stored rows needs the primary key. `NOT IN` refuses a nullable column.
-4. Tables fed from Kafka, and explicit effective times. Both are changes with a time, and only need a writer; a time in the past would need a refusal.
-5. The simulation's random lifecycles have no table joins; `FrequentChangeTest` has one scenario with a crash and a replacement.
+4. The simulation's random lifecycles have no table joins; `FrequentChangeTest` has one scenario with a crash and a replacement.

@@ -5,6 +5,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.physical.Ceilings;
 import io.bullpen.plan.table.Definition;
+import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
 import java.util.List;
 import java.util.Locale;
@@ -48,9 +49,17 @@ public sealed interface Statement {
      * Creates a stream or a reference table.
      *
      * @param pending null unless the table has computed or derived columns; then {@code table} has no columns yet
+     * @param feed the topic of a reference table, with the same columns, or null
      */
     record CreateTable(
-            Table table, boolean ifNotExists, @Nullable StreamDefinition pending) implements Statement {}
+            Table table,
+            boolean ifNotExists,
+            @Nullable StreamDefinition pending,
+            @Nullable StreamTable feed) implements Statement {
+        public CreateTable(Table table, boolean ifNotExists, @Nullable StreamDefinition pending) {
+            this(table, ifNotExists, pending, null);
+        }
+    }
 
     /** Appends columns to a stream. They must not change which rows the existing records have. */
     record AddColumn(String table, List<ColumnDefinition> columns, boolean ifNotExists) implements Statement {

@@ -67,20 +67,24 @@ public final class StreamDefinition {
         if (timeColumn == null && listsFields()) {
             throw createMissingTimeError(List.of());
         }
+        validateAlterableOptions(options);
+        source = readSource(name, options, options.findFormat(), latenessNanos);
+    }
+
+    /** Returns a table without columns. */
+    static StreamTable readSource(Token name, OptionList options, @Nullable DataFormat format, long latenessNanos) {
         ClientProperties.validateOptions(options);
         options.findValue("connector", text -> text.equalsIgnoreCase("kafka") ? text : null, "'kafka'");
-        validateAlterableOptions(options);
         String topic = options.findTopic();
-        DataFormat format = options.findFormat();
         if (topic == null || format == null) {
             throw ColumnParser.createError(
                     name,
-                    "stream \"%1$s\" needs a topic and a format; add WITH ('topic' = '%1$s', 'format' = 'json')"
+                    "table \"%1$s\" needs a topic and a format; add WITH ('topic' = '%1$s', 'format' = 'json')"
                             .formatted(name.value()));
         }
         SchemaOptions.validateOptions(options, format);
 
-        source = new StreamTable(
+        return new StreamTable(
                 name.value(),
                 List.of(),
                 -1,

@@ -5,6 +5,7 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.PathStep;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.StreamTable;
 import io.bullpen.sql.lexer.Intervals;
 import io.bullpen.sql.lexer.Token;
 import io.bullpen.sql.lexer.TokenCursor;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the column list and the options of CREATE TABLE. */
@@ -37,12 +39,23 @@ final class TableParser {
         }
         OptionList options = new OptionList(cursor, StreamDefinition.OPTION_NAMES);
         if (timeColumn == null && options.toMap().isEmpty()) {
-            return new Statement.CreateTable(buildReferenceTable(), ifNotExists, null);
+            checkColumns(
+                    TableParser::isPlainColumn,
+                    "only a table with a topic has nested, computed, PATH or METADATA columns");
+            return new Statement.CreateTable(buildReferenceTable(declareColumns()), ifNotExists, null);
+        }
+        if (timeColumn == null && !primaryKey.isEmpty()) {
+            checkColumns(TableParser::isScalarColumn, "only a stream has computed or ARRAY columns");
+            TableColumns declared = declareColumns();
+            ReferenceTable table = buildReferenceTable(declared);
+            StreamTable source =
+                    FeedDefinition.readSource(name, options).withColumns(table.columns(), declared.listSources());
+            return new Statement.CreateTable(table, ifNotExists, null, source);
         }
         if (!primaryKey.isEmpty()) {
             throw ColumnParser.createError(
                     primaryKey.getFirst(),
-                    "a stream has no primary key; remove it, or remove WATERMARK and WITH for a reference table");
+                    "a stream has no primary key; remove it, or remove WATERMARK for a reference table");
         }
         StreamDefinition stream = new StreamDefinition(name, definitions, timeColumn, latenessNanos, options);
         return stream.listsFields() && definitions.stream().noneMatch(ColumnDefinition.Computed.class::isInstance)
@@ -92,17 +105,24 @@ final class TableParser {
         }
     }
 
-    private ReferenceTable buildReferenceTable() {
+    private void checkColumns(Predicate<ColumnDefinition> isAllowed, String rule) {
         for (ColumnDefinition definition : definitions) {
-            if (!isPlainColumn(definition)) {
+            if (!isAllowed.test(definition)) {
                 throw ColumnParser.createError(
                         definition.name(),
-                        "only a stream has nested, computed, PATH or METADATA columns; give \"%s\" a plain type"
-                                .formatted(definition.name().value()));
+                        "%s; give \"%s\" a plain type"
+                                .formatted(rule, definition.name().value()));
             }
         }
+    }
+
+    private TableColumns declareColumns() {
         TableColumns declared = new TableColumns(List.of(), List.of());
         declared.addDefinitions(definitions, TableParser::refuseExpression);
+        return declared;
+    }
+
+    private ReferenceTable buildReferenceTable(TableColumns declared) {
         if (primaryKey.isEmpty()) {
             throw ColumnParser.createError(
                     name,
@@ -128,6 +148,12 @@ final class TableParser {
             text.add(cursor.readIdentifier("the event-time column").value());
         } while (cursor.tryConsume("."));
         return new Token(first.kind(), text.toString(), first.start(), first.end());
+    }
+
+    private static boolean isScalarColumn(ColumnDefinition definition) {
+        return definition instanceof ColumnDefinition.Decoded decoded
+                && !decoded.source().isArrayElement()
+                && !(decoded.source() instanceof ColumnSource.ArrayLength);
     }
 
     private static boolean isPlainColumn(ColumnDefinition definition) {

@@ -91,8 +91,8 @@ public record Catalog(
     /** Returns the same version with other changes in each reference table. */
     Catalog withReferenceChanges(Function<ReferenceEntry, List<ReferenceEntry.Change>> changeSelector) {
         SortedMap<String, ReferenceEntry> entries = new TreeMap<>(references);
-        entries.replaceAll(
-                (_, entry) -> new ReferenceEntry(entry.table(), changeSelector.apply(entry), entry.oldestNanos()));
+        entries.replaceAll((_, entry) -> new ReferenceEntry(
+                entry.table(), changeSelector.apply(entry), entry.oldestNanos(), entry.feed(), entry.schedule()));
         return new Catalog(
                 version,
                 nextId,

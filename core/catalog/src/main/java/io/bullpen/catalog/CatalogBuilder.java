@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the changes of one transaction to a copy of the {@code previous} catalog. */
@@ -124,6 +125,18 @@ final class CatalogBuilder {
                 streams.computeIfPresent(table, (_, entry) -> entry.withTiming(timing));
             case CatalogChange.ChangeReference(String table, ReferenceEntry.Change rows, boolean continuation) ->
                 references.computeIfPresent(table, (_, entry) -> entry.withChange(rows, continuation));
+            case CatalogChange.SetFeedProgress(String table, ReferenceFeed.Progress progress, SchemaHistory schemas) ->
+                references.computeIfPresent(
+                        table,
+                        (_, entry) -> entry.withFeed(
+                                Objects.requireNonNull(entry.feed()).withProgress(progress, schemas)));
+            case CatalogChange.ScheduleChange(String table, ReferenceEntry.Change rows) ->
+                references.computeIfPresent(
+                        table,
+                        (_, entry) -> entry.withSchedule(Stream.concat(entry.schedule().stream(), Stream.of(rows))
+                                .toList()));
+            case CatalogChange.ApplySchedule(String table, long timeNanos) ->
+                references.computeIfPresent(table, (_, entry) -> entry.withDueChanges(timeNanos));
             case CatalogChange.FreeVersions(String table, long timeNanos) ->
                 references.computeIfPresent(table, (_, entry) -> entry.withoutVersionsBefore(timeNanos));
             case CatalogChange.AddMark(String table, ReplayMark mark, List<Long> startOffsets) ->
@@ -165,7 +178,9 @@ final class CatalogBuilder {
     private void retainForReplacedQueries(ReferenceEntry removed) {
         String name = removed.table().name();
         ReferenceTable dropped = removed.table().markDropped(previous.version());
-        references.put(dropped.name(), new ReferenceEntry(dropped, removed.changes(), removed.oldestNanos()));
+        references.put(
+                dropped.name(),
+                new ReferenceEntry(dropped, removed.changes(), removed.oldestNanos(), null, removed.schedule()));
         queries.replaceAll((_, entry) -> entry.query().plan().readsTable(name)
                 ? entry.withQuery(entry.query().withPlan(entry.query().plan().replaceReference(name, dropped)))
                 : entry);

@@ -38,6 +38,9 @@ public sealed interface CatalogChange
                 CatalogChange.ChangeDataflow,
                 CatalogChange.CompleteMerge,
                 CatalogChange.ChangeReference,
+                CatalogChange.SetFeedProgress,
+                CatalogChange.ScheduleChange,
+                CatalogChange.ApplySchedule,
                 CatalogChange.FreeVersions,
                 CatalogChange.RemoveTable,
                 CatalogChange.RemoveQuery,
@@ -124,6 +127,25 @@ public sealed interface CatalogChange
             this(table, change, false);
         }
     }
+
+    /** Adds to {@link ReferenceEntry#schedule}. */
+    @Stored("ScheduleChange")
+    record ScheduleChange(
+            @Stored("table") String table, @Stored("change") ReferenceEntry.Change change) implements CatalogChange {}
+
+    /** Moves the scheduled changes at or before {@code timeNanos} to {@link ReferenceEntry#changes}, which alters no version. */
+    @Stored("ApplySchedule")
+    record ApplySchedule(
+            @Stored("table") String table,
+            @Stored("timeNanos") long timeNanos) implements CatalogChange {}
+
+    /** Sets the progress of a {@link ReferenceFeed}, and adds to its schemas. */
+    @Stored("SetFeedProgress")
+    record SetFeedProgress(
+            @Stored("table") String table,
+            @Stored("progress") ReferenceFeed.Progress progress,
+            @Stored("schemas") SchemaHistory schemas)
+            implements CatalogChange {}
 
     /** Frees the versions of a reference table that end at or before {@code timeNanos}. */
     @Stored("FreeVersions")

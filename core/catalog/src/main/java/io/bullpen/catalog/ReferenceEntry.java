@@ -10,7 +10,9 @@ import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.plan.table.ReferenceVersion.Bounds;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * of a large change that is still being recorded, and belong to no version.
  *
  * @param oldestNanos the time before which the versions have been freed
+ * @param feed null if statements change the rows
+ * @param schedule the changes with an explicit time that are not yet among {@code changes}, and at or above the times of those
  */
 @Stored("ReferenceEntry")
 public record ReferenceEntry(
@@ -25,7 +29,12 @@ public record ReferenceEntry(
         @Stored("changes") List<Change> changes,
 
         @Stored(value = "oldestNanos", defaultJson = "-9223372036854775808")
-        long oldestNanos)
+        long oldestNanos,
+
+        @Stored(value = "feed", defaultJson = "null") @Nullable
+        ReferenceFeed feed,
+
+        @Stored(value = "schedule", defaultJson = "[]") List<Change> schedule)
         implements CatalogChange, ReferenceRows {
     public static final long STAGED_NANOS = Long.MAX_VALUE;
 
@@ -46,21 +55,68 @@ public record ReferenceEntry(
     }
 
     public ReferenceEntry {
-        changes = ChangeLog.of(table, changes);
+        ChangeLog log = ChangeLog.of(table, changes);
+        changes = log;
+        schedule = new ChangeSchedule(table, log, schedule);
     }
 
     public ReferenceEntry(ReferenceTable table, List<Change> changes) {
-        this(table, changes, Long.MIN_VALUE);
+        this(table, changes, Long.MIN_VALUE, null, List.of());
+    }
+
+    public ReferenceEntry withFeed(@Nullable ReferenceFeed newFeed) {
+        return new ReferenceEntry(table, changes, oldestNanos, newFeed, schedule);
+    }
+
+    public ReferenceEntry withSchedule(List<Change> newSchedule) {
+        return new ReferenceEntry(table, changes, oldestNanos, feed, newSchedule);
+    }
+
+    /** Returns the changes followed by the scheduled ones. */
+    public Stream<Change> streamAllChanges() {
+        return Stream.concat(changes.stream(), schedule.stream());
+    }
+
+    /** Returns true if a scheduled change is at or before {@code timeNanos}. */
+    public boolean hasDueChange(long timeNanos) {
+        return getSchedule().countChanges(timeNanos) > 0;
+    }
+
+    /** Throws a {@link QueryException} if the rows come from a topic. */
+    public ReferenceEntry requireEditable() {
+        if (feed != null) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "statements cannot change the rows of table \"%s\"; produce records to its topic instead"
+                            .formatted(table.name()));
+        }
+        return this;
+    }
+
+    /** Throws a {@link QueryException} if only a part of the table's topic has been read. */
+    public void requireLoaded() {
+        if (feed != null && !feed.progress().loaded()) {
+            throw new QueryException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "table \"%s\" has not read its topic to the end yet; %s"
+                            .formatted(
+                                    table.name(),
+                                    Objects.requireNonNullElse(feed.progress().error(), "try again")));
+        }
     }
 
     @Override
     public ReferenceVersion getVersion(long timeNanos) {
         requireVersion(timeNanos);
-        return getLog().getVersion(countChanges(timeNanos));
+        ChangeLog log = hasDueChange(timeNanos)
+                ? getSchedule().applyChanges(getSchedule().countChanges(timeNanos))
+                : getLog();
+        return log.getVersion(log.countChanges(Math.min(timeNanos, STAGED_NANOS - 1)));
     }
 
+    /** Omits the scheduled changes. */
     public ReferenceVersion getNewestVersion() {
-        return getVersion(Long.MAX_VALUE);
+        return getLog().getVersion(countChanges(Long.MAX_VALUE));
     }
 
     /** Throws a {@link QueryException} if the version at {@code timeNanos} has been freed. */
@@ -75,6 +131,13 @@ public record ReferenceEntry(
 
     /** Returns the time of the last change at or before {@code timeNanos}, or {@code Long.MIN_VALUE}. */
     public long findLastChangeNanos(long timeNanos) {
+        return hasDueChange(timeNanos)
+                ? schedule.get(getSchedule().countChanges(timeNanos) - 1).timeNanos()
+                : findLastAppliedNanos(timeNanos);
+    }
+
+    /** Is {@link #findLastChangeNanos} without the scheduled changes. */
+    public long findLastAppliedNanos(long timeNanos) {
         int count = countChanges(timeNanos);
         return count == 0 ? Long.MIN_VALUE : getLog().getTimeNanos(count - 1);
     }
@@ -82,7 +145,12 @@ public record ReferenceEntry(
     /** Returns the time of the first change after {@code timeNanos}, or {@code Long.MAX_VALUE}. */
     public long findNextChangeNanos(long timeNanos) {
         int count = countChanges(timeNanos);
-        return count == changes.size() ? Long.MAX_VALUE : getLog().getTimeNanos(count);
+        int dueCount = getSchedule().countChanges(timeNanos);
+        return Math.min(
+                count == changes.size() ? Long.MAX_VALUE : getLog().getTimeNanos(count),
+                dueCount == schedule.size()
+                        ? Long.MAX_VALUE
+                        : schedule.get(dueCount).timeNanos());
     }
 
     /** Returns the memory of all versions, without the spare capacity of arrays. */
@@ -101,7 +169,7 @@ public record ReferenceEntry(
                 .filter(index -> estimateBytes(getLog().getBounds(index + 1).countObsoleteRows()) >= byteCount)
                 .mapToLong(getLog()::getTimeNanos)
                 .findFirst()
-                .orElseGet(() -> findLastChangeNanos(Long.MAX_VALUE));
+                .orElseGet(() -> findLastAppliedNanos(Long.MAX_VALUE));
     }
 
     /** Does not read the rows. */
@@ -115,6 +183,8 @@ public record ReferenceEntry(
         return other instanceof ReferenceEntry entry
                 && table.equals(entry.table)
                 && oldestNanos == entry.oldestNanos
+                && Objects.equals(feed, entry.feed)
+                && schedule.equals(entry.schedule)
                 && changes.equals(entry.changes);
     }
 
@@ -137,7 +207,18 @@ public record ReferenceEntry(
         boolean isDue = change.timeNanos() == Long.MIN_VALUE
                 && newest.countObsoleteRows() >= Math.max(1, newest.rowCount() / 4);
         return new ReferenceEntry(
-                table, isDue ? log.collapseChanges(log.size()) : log, Math.min(oldestNanos, change.timeNanos()));
+                table,
+                isDue ? log.collapseChanges(log.size()) : log,
+                Math.min(oldestNanos, change.timeNanos()),
+                feed,
+                schedule);
+    }
+
+    /** Moves the scheduled changes at or before {@code timeNanos} to the others. */
+    ReferenceEntry withDueChanges(long timeNanos) {
+        int count = getSchedule().countChanges(timeNanos);
+        return new ReferenceEntry(
+                table, getSchedule().applyChanges(count), oldestNanos, feed, schedule.subList(count, schedule.size()));
     }
 
     /** Frees the versions that end at or before {@code timeNanos}. */
@@ -145,7 +226,8 @@ public record ReferenceEntry(
         int count = countChanges(timeNanos);
         return count == 0
                 ? this
-                : new ReferenceEntry(table, getLog().collapseChanges(count), getLog().getTimeNanos(count - 1));
+                : new ReferenceEntry(
+                        table, getLog().collapseChanges(count), getLog().getTimeNanos(count - 1), feed, schedule);
     }
 
     private long estimateBytes(int storedRowCount) {
@@ -155,6 +237,10 @@ public record ReferenceEntry(
 
     private int countChanges(long timeNanos) {
         return getLog().countChanges(Math.min(timeNanos, STAGED_NANOS - 1));
+    }
+
+    private ChangeSchedule getSchedule() {
+        return (ChangeSchedule) schedule;
     }
 
     private ChangeLog getLog() {

@@ -72,7 +72,7 @@ class ReferenceEntryTest {
             long timeNanos = Math.max(random.nextInt(125), entry.oldestNanos());
             Map<List<Object>, List<Object>> expected = computeRows(table, snapshot.changes(), timeNanos);
             assertHasRows(table, entry.getVersion(timeNanos), expected);
-            var decoded = new ReferenceEntry(table, List.copyOf(entry.changes()), entry.oldestNanos());
+            var decoded = new ReferenceEntry(table, List.copyOf(entry.changes()), entry.oldestNanos(), null, List.of());
             assertHasRows(table, decoded.getVersion(timeNanos), expected);
         }
     }

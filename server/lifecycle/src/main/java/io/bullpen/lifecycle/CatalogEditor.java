@@ -22,7 +22,9 @@ import io.bullpen.lifecycle.query.QueryResumption;
 import io.bullpen.lifecycle.schema.ColumnChanges;
 import io.bullpen.lifecycle.schema.DefinitionChanges;
 import io.bullpen.lifecycle.schema.EditBatch;
+import io.bullpen.lifecycle.schema.FeedChanges;
 import io.bullpen.lifecycle.schema.RowEdit;
+import io.bullpen.lifecycle.schema.ScheduledEdit;
 import io.bullpen.lifecycle.schema.TableChanges;
 import io.bullpen.lifecycle.schema.TableVersion;
 import io.bullpen.lifecycle.schema.WatermarkChanges;
@@ -337,11 +339,23 @@ public final class CatalogEditor {
 
     public CompletableFuture<Catalog> resumeAfterGap(
             Statement.ResumeAfterGap statement, SessionUser user, Consumer<String> notices) {
+        if (control.getCatalog().references().containsKey(statement.table())) {
+            return changeFeed(statement.table(), user, FeedChanges::resumeAfterGap);
+        }
         return enqueueTableChange(
                 statement.table(),
                 user,
                 notices,
                 context -> new GapResumption(context, statement.table()).resumeQueries());
+    }
+
+    public CompletableFuture<Catalog> changeFeed(
+            String table, SessionUser user, Function<FeedChanges, CompletableFuture<Catalog>> change) {
+        return enqueueTableChange(
+                table,
+                user,
+                _ -> {},
+                context -> runWithTails(tails -> change.apply(new FeedChanges(context, table, tails))));
     }
 
     /** Applies the edit that {@code editor} computes from the newest version of reference table {@code table}. It may be called repeatedly. */
@@ -365,6 +379,21 @@ public final class CatalogEditor {
                                     executor)));
             return result;
         }
+    }
+
+    /** Is {@link #editRows} for the version at {@code effectiveNanos}, from which the edit applies. */
+    public CompletableFuture<RowEdit> scheduleEdit(
+            String table,
+            long effectiveNanos,
+            Function<TableVersion, RowEdit> editor,
+            SessionUser user,
+            Consumer<String> notices) {
+        return enqueueTableChange(
+                table,
+                user,
+                notices,
+                context -> runWithTails(
+                        tails -> new ScheduledEdit(table, effectiveNanos, editor).recordEdit(context, tails)));
     }
 
     private <T> CompletableFuture<T> enqueueTableChange(

@@ -224,11 +224,16 @@ final class ClientSession implements SqlSession {
             case Statement.SetTableOptions set -> Execution.withoutRows(() -> writes.setTableOptions(set));
             case Statement.AdvanceWatermark advance -> Execution.withoutRows(() -> writes.advanceWatermark(advance));
             case Statement.ResumeAfterGap resume -> Execution.withoutRows(() -> writes.resumeAfterGap(resume));
-            case Statement.CopyIn copy -> Execution.withoutRows(() -> writes.startCopy(copy));
-            case Statement.Insert insert -> Execution.withoutRows(() -> writes.insertRows(insert));
-            case Statement.Update update -> Execution.withoutRows(() -> writes.updateRows(update));
-            case Statement.Delete delete -> Execution.withoutRows(() -> writes.deleteRows(delete));
-            case Statement.Truncate truncate -> Execution.withoutRows(() -> writes.truncateTable(truncate));
+            case Statement.CopyIn copy ->
+                Execution.withoutRows(() -> scheduleWrites().startCopy(copy));
+            case Statement.Insert insert ->
+                Execution.withoutRows(() -> scheduleWrites().insertRows(insert));
+            case Statement.Update update ->
+                Execution.withoutRows(() -> scheduleWrites().updateRows(update));
+            case Statement.Delete delete ->
+                Execution.withoutRows(() -> scheduleWrites().deleteRows(delete));
+            case Statement.Truncate truncate ->
+                Execution.withoutRows(() -> scheduleWrites().truncateTable(truncate));
             case Statement.Select select -> reads.prepareSelect(select, access);
             case Statement.Show show -> reads.prepareShow(show, access);
             case Statement.Describe describe -> reads.prepareDescribe(describe, access);
@@ -310,5 +315,9 @@ final class ClientSession implements SqlSession {
                         }
                     });
         }
+    }
+
+    private WriteCommands scheduleWrites() {
+        return writes.withEffectiveTime(settings.findEffectiveNanos());
     }
 }

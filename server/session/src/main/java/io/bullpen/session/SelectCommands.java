@@ -257,6 +257,7 @@ final class SelectCommands {
 
     private static ResultCursor<List<@Nullable Object>> openReferenceRows(
             ReferenceEntry reference, @Nullable Expression filter, LongConsumer reservation) {
+        reference.requireLoaded();
         reservation.accept(REFERENCE_ROUNDING_BYTES);
         Iterator<List<@Nullable Object>> rows = ReferenceScan.iterateCandidates(
                 new TableVersion(reference.table(), reference.getNewestVersion()), filter);

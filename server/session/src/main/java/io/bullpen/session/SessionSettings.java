@@ -7,6 +7,7 @@ import io.bullpen.session.system.SessionContext;
 import io.bullpen.session.value.ResultTable;
 import io.bullpen.session.value.ResultTableBuilder;
 import io.bullpen.sql.Statement;
+import io.bullpen.sql.ValueText;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -75,6 +76,13 @@ final class SessionSettings {
 
     Duration getStatementTimeout() {
         return Setting.parseTimeout(getValue(Setting.STATEMENT_TIMEOUT)).orElseThrow();
+    }
+
+    /** Returns the event time from which changes of reference tables apply, or null for the earliest possible one. */
+    @Nullable
+    Long findEffectiveNanos() {
+        String text = getValue(Setting.EFFECTIVE_TIME);
+        return text.isEmpty() ? null : ValueText.parseTimestamp(text);
     }
 
     boolean isInTransactionBlock() {

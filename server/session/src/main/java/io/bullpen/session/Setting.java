@@ -2,6 +2,7 @@ package io.bullpen.session;
 
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.sql.ValueText;
 import io.bullpen.sql.lexer.Intervals;
 import java.time.Duration;
 import java.util.Arrays;
@@ -22,6 +23,8 @@ enum Setting {
     DATE_STYLE("DateStyle", "ISO, MDY", "iso(, *(mdy|dmy|ymd))?"),
     DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "read committed", "read (un)?committed"),
     DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", Setting::isBoolean, "on or off"),
+    EFFECTIVE_TIME(
+            "effective_time", "", Setting::isTimestamp, "a timestamp such as '2027-01-11 09:30:00-05', or '' for none"),
     /** Every positive value selects the shortest text that identifies a DOUBLE. */
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", "[123]"),
     IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "0", "0"),
@@ -112,10 +115,23 @@ enum Setting {
                     "%s \"%.100s\" is not supported; use %s".formatted(sqlName, value, expectedValues));
         }
         return switch (this) {
-            case APPLICATION_NAME, CLIENT_MIN_MESSAGES, EXTRA_FLOAT_DIGITS, SEARCH_PATH, STATEMENT_TIMEOUT -> value;
+            case APPLICATION_NAME,
+                    CLIENT_MIN_MESSAGES,
+                    EFFECTIVE_TIME,
+                    EXTRA_FLOAT_DIGITS,
+                    SEARCH_PATH,
+                    STATEMENT_TIMEOUT -> value;
             case LOCAL_READS, DEFAULT_TRANSACTION_READ_ONLY, TRANSACTION_READ_ONLY -> isTrue(value) ? "on" : "off";
             default -> defaultValue;
         };
+    }
+
+    private static boolean isTimestamp(String text) {
+        try {
+            return text.isEmpty() || ValueText.parseTimestamp(text) > Long.MIN_VALUE;
+        } catch (QueryException _) {
+            return false;
+        }
     }
 
     private static boolean isBoolean(String text) {

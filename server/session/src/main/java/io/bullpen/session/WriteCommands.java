@@ -3,6 +3,7 @@ package io.bullpen.session;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.catalog.ReferenceFeed;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.data.QueryException;
@@ -34,6 +35,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The statements that change the catalog: blocking calls of a {@link CatalogEditor}, for one session. */
 final class WriteCommands {
@@ -47,9 +49,10 @@ final class WriteCommands {
     private final SessionUser user;
     private final Consumer<String> clientNotices;
     private final AtomicLong changeCount;
+    private final @Nullable Long effectiveNanos;
 
     WriteCommands(CatalogEditor editor, Indexes indexes, SessionUser user, Consumer<String> clientNotices) {
-        this(editor, indexes, user, clientNotices, new AtomicLong());
+        this(editor, indexes, user, clientNotices, new AtomicLong(), null);
     }
 
     private WriteCommands(
@@ -57,7 +60,9 @@ final class WriteCommands {
             Indexes indexes,
             SessionUser user,
             Consumer<String> clientNotices,
-            AtomicLong changeCount) {
+            AtomicLong changeCount,
+            @Nullable Long effectiveNanos) {
+        this.effectiveNanos = effectiveNanos;
         this.control = editor.getControl();
         this.changeCount = changeCount;
         this.editor = editor;
@@ -68,7 +73,13 @@ final class WriteCommands {
 
     /** See {@link CatalogEditor#withExemptDependents}. */
     WriteCommands withExemptDependents(Set<String> names) {
-        return new WriteCommands(editor.withExemptDependents(names), indexes, user, clientNotices, changeCount);
+        return new WriteCommands(
+                editor.withExemptDependents(names), indexes, user, clientNotices, changeCount, effectiveNanos);
+    }
+
+    /** Returns commands whose changes of rows apply from {@code timeNanos}, unless that is null. */
+    WriteCommands withEffectiveTime(@Nullable Long timeNanos) {
+        return new WriteCommands(editor, indexes, user, clientNotices, changeCount, timeNanos);
     }
 
     WriteCommands createDryRun(Consumer<String> notices) {
@@ -95,7 +106,25 @@ final class WriteCommands {
     Result createTable(Statement.CreateTable statement) throws InterruptedException {
         checkTablePrivilege();
         awaitChange(notices -> editor.createTable(statement, user, notices));
+        if (statement.feed() != null && !control.isDryRun()) {
+            awaitLoad(statement.table().name());
+        }
         return new Result.Completion("CREATE TABLE");
+    }
+
+    /** Waits until {@code table} has read its topic to the end, and throws if that fails. The table remains, and keeps trying. */
+    private void awaitLoad(String table) throws InterruptedException {
+        while (true) {
+            ReferenceEntry entry = control.getCatalog().references().get(table);
+            ReferenceFeed feed = entry == null ? null : entry.feed();
+            if (entry == null || feed == null || feed.progress().loaded()) {
+                return;
+            }
+            if (feed.progress().error() != null) {
+                entry.requireLoaded();
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
     }
 
     Result dropObject(Statement.Drop statement) throws InterruptedException {
@@ -264,7 +293,9 @@ final class WriteCommands {
     int editRows(String table, Function<TableVersion, RowEdit> edit) throws InterruptedException {
         checkTablePrivilege();
         awaitDroppedReaders(table);
-        return awaitChange(notices -> editor.editRows(table, edit, user, notices))
+        return awaitChange(notices -> effectiveNanos == null
+                        ? editor.editRows(table, edit, user, notices)
+                        : editor.scheduleEdit(table, effectiveNanos, edit, user, notices))
                 .getRowCount();
     }
 
@@ -274,7 +305,7 @@ final class WriteCommands {
         checkTablePrivilege();
         awaitDroppedReaders(statement.table());
         ReferenceEntry entry = requireReference(statement.table());
-        ReferenceVersion base = entry.getNewestVersion();
+        ReferenceVersion base = effectiveNanos == null ? entry.getNewestVersion() : entry.getVersion(effectiveNanos);
         RowEdit edit;
         try (var budget = new ReferenceBudget(control.getCatalog(), control.getStatus(), entry)) {
             var reader = new CopyReader(
@@ -300,7 +331,7 @@ final class WriteCommands {
 
     private ReferenceEntry requireReference(String name) {
         checkTablePrivilege();
-        return CatalogLookup.requireReference(control.getCatalog(), name);
+        return CatalogLookup.requireReference(control.getCatalog(), name).requireEditable();
     }
 
     /** A dropped query would defer a change of reference table {@code table} to the time of its own streams. */

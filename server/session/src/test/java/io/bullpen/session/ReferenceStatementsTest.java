@@ -57,6 +57,33 @@ class ReferenceStatementsTest extends SessionFixture {
         assertThat(queryRows(SELECT_ALL)).containsExactly("A|Oil, Gas|1", "B|NULL|2");
     }
 
+    @Test
+    void schedulesChangesFromTheVersionAtTheirTime() throws Exception {
+        execute("INSERT INTO symbols VALUES ('A', 'x', 100)");
+        execute("SET effective_time = '2100-01-04 09:30:00-05'");
+        copyData(COPY_CSV, "symbol,sector,lot\nB,y,10");
+        execute("SET effective_time = '2100-01-05 09:30:00-05'");
+        execute("UPDATE symbols SET lot = 2 * lot");
+        execute("RESET effective_time");
+        execute("INSERT INTO symbols VALUES ('C', 'z', 1)");
+
+        assertThat(queryRows(SELECT_ALL)).containsExactly("A|x|100", "C|z|1");
+        assertThat(control.getCatalog()
+                        .references()
+                        .get("symbols")
+                        .getVersion(Long.MAX_VALUE)
+                        .streamRows()
+                        .map(row -> row.get(2)))
+                .containsExactlyInAnyOrder(200L, 20L, 1L);
+        assertThat(queryRows("DESCRIBE symbols"))
+                .filteredOn(row -> row.contains("scheduled change"))
+                .hasSize(2)
+                .first()
+                .asString()
+                .contains("2100-01-04 14:30:00");
+        assertFails("SET effective_time = 'soon'", SqlState.FEATURE_NOT_SUPPORTED, "a timestamp such as");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             symbol,sector,lot/A,"x/y",1/B,y,ten | line 4: column "lot": invalid number "ten"

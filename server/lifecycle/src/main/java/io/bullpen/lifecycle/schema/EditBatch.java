@@ -117,7 +117,8 @@ public final class EditBatch {
         if (remaining.isEmpty()) {
             return CompletableFuture.allOf();
         }
-        ReferenceEntry entry = CatalogLookup.requireReference(context.catalog(), table);
+        ReferenceEntry entry =
+                CatalogLookup.requireReference(context.catalog(), table).requireEditable();
         ReferenceBudget budget =
                 new ReferenceBudget(context.catalog(), context.control().getStatus(), entry);
         return CompletableFuture.allOf()

@@ -4,7 +4,6 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.ChangeSplitter;
 import io.bullpen.catalog.DataflowEntry;
-import io.bullpen.catalog.HistoryEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.QueryGroup;
@@ -13,12 +12,15 @@ import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.environment.Futures;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.source.StreamTail;
+import io.bullpen.lifecycle.transaction.CatalogChangedException;
 import io.bullpen.lifecycle.transaction.ChangeContext;
+import io.bullpen.sql.ValueText;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -26,46 +28,106 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Gives an edit of a reference table its event time, and records it. All parts of a large edit but the last are staged in
  * transactions without a hold, so the steps wait for one small transaction.
  *
- * @param history is recorded with the last part
+ * @param finalChanges are recorded with the last part
  * @param commitCheck runs before each transaction, and may throw
  */
 record ReferenceChanges(
-        String table, List<HistoryEntry> history, Runnable commitCheck, Function<StreamEntry, StreamTail> tails) {
+        String table,
+        List<? extends CatalogChange> finalChanges,
+        Runnable commitCheck,
+        Function<StreamEntry, StreamTail> tails) {
     /** A change that is at most this far ahead of the output keeps its time, so that consecutive statements need no scan. */
     private static final long MAX_DEFERRAL_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** Output that is at most this old has no backlog. */
     private static final long MAX_LAG_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** A scheduled change is one record of the catalog, and every node holds it as text. */
+    private static final int MAX_SCHEDULED_ROW_COUNT = 1_000_000;
+
+    private static final long MAX_SCHEDULED_BYTES = 64 << 20;
+
     CompletableFuture<Catalog> recordEdit(ChangeContext context, RowEdit edit) {
         return recordParts(context, new ChangeSplitter(edit.toChange(ReferenceEntry.STAGED_NANOS)), false);
     }
 
+    /** Records {@code edit} for {@code effectiveNanos}, or fails if an ordinary change would apply later than that. */
+    CompletableFuture<Catalog> scheduleEdit(ChangeContext context, RowEdit edit, long effectiveNanos) {
+        ReferenceEntry entry = CatalogLookup.requireReference(context.catalog(), table);
+        long rowCount = Stream.concat(entry.schedule().stream(), Stream.of(edit.toChange(effectiveNanos)))
+                .mapToLong(change -> (long) change.deletedRows().size()
+                        + change.upsertedRows().size())
+                .sum();
+        if (rowCount > MAX_SCHEDULED_ROW_COUNT || edit.usedBytes() > MAX_SCHEDULED_BYTES) {
+            throw new QueryException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "table \"%s\" can have %d rows that await their effective_time, and %d MiB in one statement; change fewer rows"
+                            .formatted(table, MAX_SCHEDULED_ROW_COUNT, MAX_SCHEDULED_BYTES >> 20));
+        }
+        return recordAtChangeTime(context, timeNanos -> {
+            long earliestNanos = Math.max(timeNanos, entry.findLastAppliedNanos(Long.MAX_VALUE));
+            if (effectiveNanos < earliestNanos) {
+                throw new QueryException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "effective_time has passed for table \"%s\", whose changes apply from %s UTC; set a later time, or RESET effective_time"
+                                .formatted(table, ValueText.formatTimestamp(earliestNanos)));
+            }
+            return completeChanges(new CatalogChange.ScheduleChange(table, edit.toChange(effectiveNanos)));
+        });
+    }
+
     private CompletableFuture<Catalog> recordParts(ChangeContext context, ChangeSplitter parts, boolean continuation) {
         ReferenceEntry.Change part = parts.next();
-        LongFunction<CompletableFuture<List<CatalogChange>>> changes = timeNanos -> {
-            commitCheck.run();
-            List<CatalogChange> all = new ArrayList<>();
-            all.add(new CatalogChange.ChangeReference(table, part.withTime(timeNanos), continuation));
-            all.addAll(parts.hasNext() ? List.of() : history);
-            return CompletableFuture.completedFuture(all);
-        };
-        var noHold = new ClusterControl.Hold.Nothing();
+        LongFunction<CatalogChange> change =
+                timeNanos -> new CatalogChange.ChangeReference(table, part.withTime(timeNanos), continuation);
         if (parts.hasNext()) {
-            return context.recordAtCut(noHold, (_, _) -> changes.apply(ReferenceEntry.STAGED_NANOS))
+            return context.recordAtCut(new ClusterControl.Hold.Nothing(), (_, _) -> {
+                        commitCheck.run();
+                        return CompletableFuture.completedFuture(List.of(change.apply(ReferenceEntry.STAGED_NANOS)));
+                    })
                     .thenComposeAsync(
                             catalog -> recordParts(context.withCatalog(catalog), parts, true), context.executor());
         }
+        // The edit was computed without the scheduled changes. If one precedes it, that is applied, and the edit
+        // computed again.
+        ReferenceEntry entry = CatalogLookup.requireReference(context.catalog(), table);
+        var isOutdated = new AtomicBoolean();
+        return recordAtChangeTime(context, timeNanos -> {
+                    isOutdated.set(entry.hasDueChange(timeNanos));
+                    return isOutdated.get()
+                            ? CompletableFuture.completedFuture(
+                                    List.of(new CatalogChange.ApplySchedule(table, timeNanos)))
+                            : completeChanges(change.apply(timeNanos));
+                })
+                .thenApply(catalog -> {
+                    if (isOutdated.get()) {
+                        throw new CatalogChangedException();
+                    }
+                    return catalog;
+                });
+    }
+
+    private CompletableFuture<List<CatalogChange>> completeChanges(CatalogChange change) {
+        commitCheck.run();
+        return CompletableFuture.completedFuture(
+                Stream.concat(Stream.of(change), finalChanges.stream()).toList());
+    }
+
+    /** Records the {@code changes} for the first event time that no reader of the table has processed. */
+    private CompletableFuture<Catalog> recordAtChangeTime(
+            ChangeContext context, LongFunction<CompletableFuture<List<CatalogChange>>> changes) {
         return listReaders(context.catalog(), table).isEmpty()
-                ? context.recordAtCut(noHold, (_, _) -> changes.apply(Long.MIN_VALUE))
+                ? context.recordAtCut(new ClusterControl.Hold.Nothing(), (_, _) -> changes.apply(Long.MIN_VALUE))
                 : findEarliestNanos(context)
                         .thenCompose(earliestNanos ->
                                 findBacklogEndNanos(context).thenApply(endNanos -> Math.max(earliestNanos, endNanos)))
@@ -86,7 +148,7 @@ record ReferenceChanges(
         Catalog catalog = context.catalog();
         ReferenceEntry entry = CatalogLookup.requireReference(catalog, table);
         ClusterStatus status = context.control().getStatus();
-        long lastNanos = entry.findLastChangeNanos(Long.MAX_VALUE);
+        long lastNanos = entry.findLastAppliedNanos(Long.MAX_VALUE);
         List<DataflowEntry> dataflows = listReaders(catalog, table).stream()
                 .map(query -> CatalogLookup.getDataflow(catalog, query))
                 .distinct()
@@ -98,7 +160,7 @@ record ReferenceChanges(
             return CompletableFuture.completedFuture(lastNanos);
         }
         long nowNanos = context.control().raiseToWorkerClock(context.getNowNanos());
-        long lastPastNanos = entry.findLastChangeNanos(nowNanos + MAX_DEFERRAL_NANOS);
+        long lastPastNanos = entry.findLastAppliedNanos(nowNanos + MAX_DEFERRAL_NANOS);
         return Futures.collectAll(dataflows.stream()
                         .flatMap(dataflow -> catalog.listStreams(dataflow).stream())
                         .distinct()

@@ -5,6 +5,7 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.HistoryEntry.Action;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.catalog.ReferenceFeed;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.catalog.StreamTiming;
 import io.bullpen.data.QueryException;
@@ -12,6 +13,7 @@ import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.RemoteTopic;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.formats.RecordFormat;
+import io.bullpen.lifecycle.feed.FeedReader;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.lookup.ColumnLists;
 import io.bullpen.lifecycle.query.OutputTopics;
@@ -59,12 +61,13 @@ public final class TableChanges {
         }
         CatalogLookup.checkNameIsFree(context.catalog(), name);
         return switch (statement.table()) {
-            case ReferenceTable table -> recordTable(table, new ReferenceEntry(table, List.of()));
+            case ReferenceTable table ->
+                statement.feed() == null
+                        ? recordTable(table, new ReferenceEntry(table, List.of()))
+                        : createFeed(table, statement.feed());
             case StreamTable declared -> {
                 StreamTable table = bindCluster(declared);
-                yield context.log()
-                        .awaitTopic(table.topic())
-                        .thenApply(topic -> topic.orElseThrow(() -> createMissingTopicError(declared)))
+                yield awaitTopic(declared)
                         .thenComposeAsync(
                                 topic -> completeTable(table, statement.pending(), topic)
                                         .thenCompose(complete -> createStream(complete, topic)),
@@ -91,6 +94,35 @@ public final class TableChanges {
         return Dataflows.removeDataflows(context, catalog.listDataflows(name))
                 .thenCompose(_ -> context.withHistory(Action.DROP, ObjectKind.TABLE, name, "")
                         .recordChanges(List.of(new CatalogChange.RemoveTable(name))));
+    }
+
+    private CompletableFuture<TopicDescription> awaitTopic(StreamTable declared) {
+        return context.log()
+                .awaitTopic(bindCluster(declared).topic())
+                .thenApply(topic -> topic.orElseThrow(() -> createMissingTopicError(declared)));
+    }
+
+    private CompletableFuture<Catalog> createFeed(ReferenceTable table, StreamTable declared) {
+        StreamTable source = bindCluster(declared);
+        return awaitTopic(declared)
+                .thenComposeAsync(
+                        topic -> {
+                            var feed = new ReferenceFeed(
+                                    source,
+                                    createEntry(source, topic).schemaHistory(),
+                                    ReferenceFeed.Progress.createInitial(topic.id()));
+                            if (!topic.compacted()) {
+                                context.notices()
+                                        .accept(
+                                                "topic \"%s\" is not compacted, so the table lacks the rows whose records have expired"
+                                                        .formatted(declared.topic()));
+                            }
+                            return new FeedReader(context.log(), context.executor())
+                                    .checkSample(table, feed, context.notices())
+                                    .thenCompose(_ ->
+                                            recordTable(table, new ReferenceEntry(table, List.of()).withFeed(feed)));
+                        },
+                        context.executor());
     }
 
     private CompletableFuture<StreamTable> completeTable(

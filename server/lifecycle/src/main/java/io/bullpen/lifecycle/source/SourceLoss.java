@@ -235,16 +235,19 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
         long maxOffsetCount = MAX_TOTAL_OFFSET_COUNT / Math.max(1, firstPoints.size());
         IntPredicate needsMoreRows = partition -> orderedRows.containsKey(partition)
                 && orderedRows.get(partition).canEndWithJump(nowNanos - Objects.requireNonNull(maxSkewNanos));
-        return scanWhile(ranges, retained, maxOffsetCount, needsMoreRows, visitor).thenApply(_ -> {
-            orderedRows.forEach((partition, rows) -> appendTimes.putIfAbsent(
-                    partition,
-                    Math.min(
-                            nowNanos,
-                            addSaturated(rows.getPunctualNanos(), stream.table().latenessNanos()))));
-            return firstPoints.stream()
-                    .mapToLong(point -> boundEventNanos(appendTimes.getOrDefault(point.partition(), nowNanos)))
-                    .reduce(eventTimes.getMax(), Math::max);
-        });
+        return scanWhile(ranges, retained, maxOffsetCount, needsMoreRows, visitor)
+                .thenApply(_ -> {
+                    orderedRows.forEach((partition, rows) -> appendTimes.putIfAbsent(
+                            partition,
+                            Math.min(
+                                    nowNanos,
+                                    addSaturated(
+                                            rows.getPunctualNanos(),
+                                            stream.table().latenessNanos()))));
+                    return firstPoints.stream()
+                            .mapToLong(point -> boundEventNanos(appendTimes.getOrDefault(point.partition(), nowNanos)))
+                            .reduce(eventTimes.getMax(), Math::max);
+                });
     }
 
     /** Scans {@code ranges}, and continues up to {@code maxOffsetCount} offsets in each partition that {@code needsMoreRows}. */
@@ -263,7 +266,9 @@ public record SourceLoss(LogService log, Executor executor, StreamEntry stream) 
             for (int partition = 0; partition < ranges.size() && remainingCount > 0; partition++) {
                 long offset = ranges.get(partition).end();
                 if (offset > 0 && reached.get(partition) == offset && needsMoreRows.test(partition)) {
-                    long endOffset = Math.min(offset + ORDERED_OFFSET_COUNT, retained.get(partition).end());
+                    long endOffset = Math.min(
+                            offset + ORDERED_OFFSET_COUNT,
+                            retained.get(partition).end());
                     next.set(partition, new OffsetRange(offset, endOffset));
                 }
             }

@@ -55,7 +55,7 @@ public final class TopicSample {
     }
 
     /** Returns the last {@code recordCount} offsets of each partition. */
-    static List<OffsetRange> selectNewest(List<OffsetRange> offsets, int recordCount) {
+    public static List<OffsetRange> selectNewest(List<OffsetRange> offsets, int recordCount) {
         return offsets.stream()
                 .map(range -> new OffsetRange(Math.max(range.start(), range.end() - recordCount), range.end()))
                 .toList();

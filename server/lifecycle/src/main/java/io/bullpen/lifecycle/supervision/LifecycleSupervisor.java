@@ -24,6 +24,7 @@ public record LifecycleSupervisor(NodeEnvironment environment) implements QueryS
         new DropCompleter(control, environment, term).start();
         new QueryCollector(control, term).start();
         new VersionCollector(control, term).start();
+        new FeedFollower(control, environment, term).start();
     }
 
     @Override

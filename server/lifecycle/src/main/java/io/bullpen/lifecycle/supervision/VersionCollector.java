@@ -10,6 +10,7 @@ import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.schema.ReferenceBudget;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -33,9 +34,25 @@ record VersionCollector(ClusterControl control, Scope term) {
 
     private List<CatalogChange> listChanges(Catalog catalog) {
         return catalog.references().values().stream()
-                .flatMap(entry -> findChange(catalog, entry))
+                .flatMap(entry -> Stream.concat(findDueChange(catalog, entry), findChange(catalog, entry)))
                 .limit(1)
                 .toList();
+    }
+
+    /** Statements see a scheduled change once a reader has passed it, or, without readers, the clock. */
+    private Stream<CatalogChange> findDueChange(Catalog catalog, ReferenceEntry entry) {
+        if (entry.schedule().isEmpty()) {
+            return Stream.empty();
+        }
+        String table = entry.table().name();
+        long timeNanos = CatalogLookup.listCurrentQueries(catalog).stream()
+                .filter(query -> CatalogLookup.readsTable(query, table))
+                .mapToLong(query -> control.getStatus().findPublishedNanos(CatalogLookup.getDataflow(catalog, query)))
+                .max()
+                .orElse(TimeUnit.MILLISECONDS.toNanos(term.getEpochMillis()));
+        return entry.hasDueChange(timeNanos)
+                ? Stream.of(new CatalogChange.ApplySchedule(table, timeNanos))
+                : Stream.empty();
     }
 
     private Stream<CatalogChange> findChange(Catalog catalog, ReferenceEntry entry) {

@@ -121,7 +121,7 @@ public record ChangeContext(
                     || !latest.roles().equals(catalog.roles())
                     || !latest.definitions().equals(catalog.definitions())
                     || !latest.indexes().equals(catalog.indexes())
-                    || !latest.references().equals(catalog.references())
+                    || !listRelevantTables(latest).equals(listRelevantTables(catalog))
                     || !CatalogLookup.listTables(latest).equals(CatalogLookup.listTables(catalog))
                     || !listTopicIds(latest).equals(listTopicIds(catalog))
                     || !latest.listIncompleteDrops().equals(catalog.listIncompleteDrops())
@@ -185,6 +185,9 @@ public record ChangeContext(
             if (change instanceof QueryEntry entry
                     && !latest.queries().containsKey(entry.query().id())) {
                 for (ReferenceEntry table : latest.listJoinedTables(List.of(entry.query()))) {
+                    if (!control.isDryRun()) {
+                        table.requireLoaded();
+                    }
                     if (entry.getEntryNanos() != Long.MIN_VALUE) {
                         table.requireVersion(entry.getEntryNanos());
                     } else if (table.oldestNanos() != Long.MIN_VALUE) {
@@ -196,6 +199,19 @@ public record ChangeContext(
             }
         }
         return changes;
+    }
+
+    /** A table with a topic can change at any moment, so its changes and the statements about other objects do not restart each other. */
+    private List<ReferenceEntry> listRelevantTables(Catalog version) {
+        List<ReferenceEntry> named = version.references().values().stream()
+                .filter(entry ->
+                        entry.feed() != null && queueEntry.hasName(entry.table().name()))
+                .toList();
+        return named.isEmpty()
+                ? version.references().values().stream()
+                        .filter(entry -> entry.feed() == null)
+                        .toList()
+                : named;
     }
 
     private static List<QueryEntry> listOpenQueries(Catalog catalog) {

@@ -111,6 +111,10 @@ public final class StatementQueue {
             });
         }
 
+        boolean hasName(String name) {
+            return names.contains(name);
+        }
+
         /** Throws if the statement is canceled, and otherwise prevents its cancellation. */
         void beginCommit() {
             synchronized (StatementQueue.this) {

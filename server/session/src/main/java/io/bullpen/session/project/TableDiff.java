@@ -2,6 +2,7 @@ package io.bullpen.session.project;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.catalog.ReferenceFeed;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
@@ -56,6 +57,10 @@ final class TableDiff {
             compareOptions(catalog.getStream(name), declared);
         } else {
             requireUnchanged(stored.get().equals(statement.table()), "its columns or its primary key");
+            ReferenceFeed feed = CatalogLookup.requireReference(catalog, name).feed();
+            requireUnchanged(
+                    describeFeed(feed == null ? null : feed.source()).equals(describeFeed(statement.feed())),
+                    "its topic, options or paths");
         }
     }
 
@@ -148,6 +153,10 @@ final class TableDiff {
                     "table \"%s\" cannot change %s; declare it as DESCRIBE shows it, or under another name"
                             .formatted(name, property));
         }
+    }
+
+    private static List<Object> describeFeed(@Nullable StreamTable source) {
+        return source == null ? List.of() : List.of(source.options(), source.sources());
     }
 
     private static List<Map.Entry<Column, ColumnSource>> listColumns(StreamTable table) {

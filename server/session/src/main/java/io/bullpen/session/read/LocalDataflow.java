@@ -127,7 +127,10 @@ public final class LocalDataflow {
     }
 
     private static List<ReferenceEntry> listTables(Catalog catalog, LogicalPlan plan) {
-        return plan.listReferenceTables().stream().map(catalog::getReference).toList();
+        List<ReferenceEntry> tables =
+                plan.listReferenceTables().stream().map(catalog::getReference).toList();
+        tables.forEach(ReferenceEntry::requireLoaded);
+        return tables;
     }
 
     private static Map<String, ReferenceRows> indexTables(

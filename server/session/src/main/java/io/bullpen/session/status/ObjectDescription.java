@@ -7,6 +7,7 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryLineage;
 import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.catalog.ReferenceFeed;
 import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
@@ -74,7 +75,7 @@ public final class ObjectDescription {
                 .build();
     }
 
-    private void addStream(StreamTable table, Namespace namespace) {
+    private void addDecodedColumns(StreamTable table) {
         for (int index = 0; index < table.columns().size(); index++) {
             Column column = table.columns().get(index);
             switch (table.sources().get(index)) {
@@ -87,6 +88,10 @@ public final class ObjectDescription {
                 case ColumnSource.RowNumber _ -> {}
             }
         }
+    }
+
+    private void addStream(StreamTable table, Namespace namespace) {
+        addDecodedColumns(table);
         Map<String, String> options = new TreeMap<>(table.options());
         options.putAll(catalog.getStream(table.name()).timing().written());
         options.values().removeIf(String::isEmpty);
@@ -127,7 +132,11 @@ public final class ObjectDescription {
 
     private void addReference(ReferenceEntry entry) {
         List<Column> columns = entry.table().columns();
-        addColumns(columns);
+        if (entry.feed() == null) {
+            addColumns(columns);
+        } else {
+            addDecodedColumns(entry.feed().source());
+        }
         addProperty(
                 "primary key",
                 entry.table().primaryKeyIndexes().stream()
@@ -136,10 +145,36 @@ public final class ObjectDescription {
         addProperty("rows", entry.getNewestVersion().getRowCount());
         if (!entry.changes().isEmpty()) {
             addProperty(
-                    "valid from", StatusViews.formatTime(entry.findLastChangeNanos(Long.MAX_VALUE), "the beginning"));
+                    "valid from", StatusViews.formatTime(entry.findLastAppliedNanos(Long.MAX_VALUE), "the beginning"));
+        }
+        entry.schedule()
+                .forEach(change -> addProperty(
+                        "scheduled change",
+                        "%s, rows removed: %s, written: %d"
+                                .formatted(
+                                        ValueText.formatTimestamp(change.timeNanos()),
+                                        change.truncate()
+                                                ? "all"
+                                                : change.deletedRows().size(),
+                                        change.upsertedRows().size())));
+        if (entry.feed() != null) {
+            addFeed(entry.feed());
         }
         if (entry.oldestNanos() > Long.MIN_VALUE) {
             addProperty("versions since", StatusViews.formatTime(entry.oldestNanos(), "the beginning"));
+        }
+    }
+
+    private void addFeed(ReferenceFeed feed) {
+        ReferenceFeed.Progress progress = feed.progress();
+        addOptions(feed.source().options());
+        addProperty(
+                "state",
+                progress.error() != null ? "failing: " + progress.error() : progress.loaded() ? "current" : "loading");
+        addProperty("next offsets", progress.offsets());
+        addProperty("rejected records", progress.rejectedCount());
+        if (progress.lastRejection() != null) {
+            addProperty("last rejected record", progress.lastRejection());
         }
     }
 

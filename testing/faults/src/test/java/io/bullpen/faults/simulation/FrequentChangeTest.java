@@ -104,6 +104,39 @@ class FrequentChangeTest extends ClusterFixture implements ClusterInternals {
         assertOutputEqualsReference();
     }
 
+    @Test
+    void appliesScheduledChangesAtTheirTimesAmongOthersAndThroughFaults() {
+        long startMillis = simulator.getEpochMillis();
+        for (int seconds : List.of(20, 5, 12)) {
+            RowEdit edit = RowEdit.of(false, List.of(), List.of(List.of("k1", "at" + seconds, "")));
+            simulator.awaitResult(scheduleEdit(startMillis + 1000L * seconds, edit));
+        }
+        for (int round = 0; round < 100; round++) {
+            submitEdit(RowEdit.of(false, List.of(), List.of(List.of("k0", "r" + round, ""))));
+            runFeed(100);
+        }
+        edits.forEach(simulator::awaitResult);
+        for (String node : List.of("coordinator", "worker")) {
+            cluster.getProcess(node).kill();
+            cluster.restartNode(node);
+        }
+        runFeed(20_000);
+
+        assertThat(readResults("revisions"))
+                .filteredOn(row -> row.contains("at5"))
+                .hasSize(70);
+        assertThat(readResults("revisions"))
+                .filteredOn(row -> row.contains("at12"))
+                .hasSize(80);
+        assertThat(getTable().schedule()).isEmpty();
+        assertThat(getTable().getNewestVersion().streamRows().map(row -> row.get(1)))
+                .containsExactlyInAnyOrder("r99", "at20");
+        assertThatThrownBy(() -> simulator.awaitResult(
+                        scheduleEdit(startMillis + 21_000, RowEdit.of(true, List.of(), List.of()))))
+                .hasMessageContaining("effective_time has passed");
+        assertOutputEqualsReference();
+    }
+
     /** The changes add twice as much as the limit allows. */
     @Test
     void freesOldVersionsAndRefusesAStartThatNeedsThem() {
@@ -158,6 +191,11 @@ class FrequentChangeTest extends ClusterFixture implements ClusterInternals {
 
     private void submitEdit(RowEdit edit) {
         edits.add(cluster.editCatalog(editor -> editor.editRows("names", _ -> edit, SimulatedCluster.USER, _ -> {})));
+    }
+
+    private CompletableFuture<RowEdit> scheduleEdit(long timeMillis, RowEdit edit) {
+        return cluster.editCatalog(editor ->
+                editor.scheduleEdit("names", timeMillis * 1_000_000, _ -> edit, SimulatedCluster.USER, _ -> {}));
     }
 
     private long countSteps(Runnable action) {

@@ -60,7 +60,7 @@ public final class InputSelection implements SourceSelector {
                         .gather(Gatherers.windowFixed(MAX_GROUP_SIZE))
                         .forEach(part -> groups.add(new QueryGroup(indexes, part, new AtomicLongArray(slotCount)))));
         changeTimes = references.values().stream()
-                .flatMap(entry -> entry.changes().stream())
+                .flatMap(ReferenceEntry::streamAllChanges)
                 .mapToLong(ReferenceEntry.Change::timeNanos)
                 .sorted()
                 .toArray();

@@ -27,7 +27,7 @@ final class ReferenceHistory {
     ReferenceHistory(ReferenceEntry entry) {
         this.entry = entry;
         table = entry.table();
-        for (ReferenceEntry.Change change : entry.changes()) {
+        for (ReferenceEntry.Change change : (Iterable<ReferenceEntry.Change>) entry.streamAllChanges()::iterator) {
             long timeNanos = change.timeNanos();
             if (change.truncate()) {
                 latestVersions.replaceAll((_, previous) -> new Version(timeNanos, null, previous));

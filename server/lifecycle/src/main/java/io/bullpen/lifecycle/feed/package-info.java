@@ -1,0 +1,2 @@
+/** Reads the topics that change reference tables. */
+package io.bullpen.lifecycle.feed;
