@@ -226,17 +226,31 @@ public record Catalog(
                 .toList();
     }
 
-    /** Returns true if {@code generation} is the latest of its dataflow, and may write. */
+    /** Returns true if {@code generation} is the latest of its dataflow and may write, or is the number of one of its promoted owners. */
     public boolean isActive(int dataflowId, int generation) {
         DataflowEntry dataflow = dataflows.get(dataflowId);
         Generation latest = dataflow == null ? null : dataflow.generation();
-        return latest != null && latest.active() && latest.number() == generation;
+        return latest != null
+                && latest.active()
+                && (latest.number() == generation
+                        || latest.replication().ownerNumbers().containsValue(generation));
     }
 
-    /** Returns true if the tasks of {@code generation} should run, as the active copy of their dataflow or as a standby. */
-    public boolean hasCopy(int dataflowId, int generation) {
-        DataflowEntry dataflow = dataflows.get(dataflowId);
-        return dataflow != null && dataflow.listCopies().stream().anyMatch(copy -> copy.number() == generation);
+    /** Returns the copy of {@code task} that has {@code number}, if that should run. */
+    public Optional<TaskCopy> findTaskCopy(int dataflowId, int number, int task) {
+        return findRunningGeneration(dataflowId, number, task).stream()
+                .flatMap(generation -> generation.listTaskCopies().stream())
+                .filter(copy -> copy.number() == number && copy.task() == task)
+                .findFirst();
+    }
+
+    /** Returns the active generation or the standby in which the copy of {@code task} that has {@code number} should run. */
+    public Optional<Generation> findRunningGeneration(int dataflowId, int number, int task) {
+        return Stream.ofNullable(dataflows.get(dataflowId))
+                .flatMap(dataflow -> dataflow.listRunningGenerations().stream())
+                .filter(generation -> generation.listTaskCopies().stream()
+                        .anyMatch(copy -> copy.number() == number && copy.task() == task))
+                .findFirst();
     }
 
     /** Counts the workers that have tasks, or had them before a generation change that is in progress. */
@@ -244,7 +258,8 @@ public record Catalog(
         return (int) dataflows.values().stream()
                 .flatMap(dataflow -> Stream.ofNullable(dataflow.generation()))
                 .flatMap(generation -> Stream.concat(Stream.of(generation), generation.standbys().stream()))
-                .flatMap(copy -> copy.listWorkerIds().stream())
+                .flatMap(copy -> copy.listTaskCopies().stream())
+                .map(copy -> copy.slot().workerId())
                 .distinct()
                 .count();
     }

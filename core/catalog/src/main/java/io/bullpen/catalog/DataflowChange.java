@@ -67,6 +67,28 @@ public sealed interface DataflowChange {
     @Stored("CompleteTakeover")
     record CompleteTakeover(@Stored("recovery") Generation.Recovery recovery) implements OfGeneration {}
 
+    /** Adds a replica of each of these tasks, which collects its input. */
+    @Stored("AddReplicas")
+    record AddReplicas(@Stored("slotsByTask") Map<Integer, Generation.TaskSlot> slotsByTask) implements OfGeneration {}
+
+    /** Lets replicas restore the last {@code checkpoint}. They must have collected all input since then. */
+    @Stored("StartReplicas")
+    record StartReplicas(
+            @Stored("numbers") List<Integer> numbers,
+            @Stored("checkpoint") Checkpoint checkpoint) implements OfGeneration {}
+
+    /** Stops replicas. They have committed nothing, so they need no fence. */
+    @Stored("RemoveReplicas")
+    record RemoveReplicas(@Stored("numbers") List<Integer> numbers) implements OfGeneration {}
+
+    /** Stops the owners of the tasks of these replicas. No checkpoint completes until the promotion does. */
+    @Stored("ProposePromotion")
+    record ProposePromotion(@Stored("numbers") List<Integer> numbers) implements OfGeneration {}
+
+    /** Lets the proposed replicas write what {@code recovery} does not cover. Its row counts are those of the fenced owners alone. */
+    @Stored("CompletePromotion")
+    record CompletePromotion(@Stored("recovery") Generation.Recovery recovery) implements OfGeneration {}
+
     /** Makes the running tasks continue with new writers, which omit the topics of {@code failures}. No checkpoint completes meanwhile. */
     @Stored("RetireWriters")
     record RetireWriters(@Stored("failures") List<WriteFailure> failures) implements OfGeneration {}

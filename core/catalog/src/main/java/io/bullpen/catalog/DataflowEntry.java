@@ -153,6 +153,11 @@ public record DataflowEntry(
         return generation == null ? List.of() : generation.listCopies();
     }
 
+    /** Returns {@link Generation#listRunningGenerations}. */
+    public List<Generation> listRunningGenerations() {
+        return generation == null ? List.of() : generation.listRunningGenerations();
+    }
+
     /** Returns the successor of the current generation, not yet active. */
     public Generation proposeGeneration() {
         if (generation != null) {

@@ -4,11 +4,13 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.bullpen.data.Position;
 import io.bullpen.data.Stored;
 import io.bullpen.environment.log.ReadPosition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastNumber the highest number that any generation of the dataflow has had
  * @param writers those of {@code tasks}
  * @param placement which of {@code tasks} compute each shard
+ * @param replication the replicas of {@code tasks}
  */
 public record Generation(
         @Stored("number") int number,
@@ -38,9 +41,21 @@ public record Generation(
         WriterEpochs writers,
 
         @Stored(value = "placement", defaultJson = ShardPlacement.CONSECUTIVE_JSON)
-        ShardPlacement placement) {
+        ShardPlacement placement,
+
+        @Stored(value = "replication", defaultJson = Replication.NONE_JSON)
+        Replication replication) {
     public Generation(int number, boolean active, List<TaskSlot> tasks, Recovery recovery) {
-        this(number, active, tasks, recovery, List.of(), number, WriterEpochs.INITIAL, ShardPlacement.CONSECUTIVE);
+        this(
+                number,
+                active,
+                tasks,
+                recovery,
+                List.of(),
+                number,
+                WriterEpochs.INITIAL,
+                ShardPlacement.CONSECUTIVE,
+                Replication.NONE);
     }
 
     public Generation {
@@ -97,6 +112,10 @@ public record Generation(
             this(generationNumber, checkpoint, outputs, sideOutputOffsets, readPositions, rowCounts, null);
         }
 
+        static Recovery ofStandby(int number, Checkpoint start) {
+            return new Recovery(number, start, OutputPositions.NONE, Map.of(), Map.of(), RowCounts.ZERO);
+        }
+
         public Recovery withPositionTopicId(String topicId) {
             return new Recovery(
                     generationNumber, checkpoint, outputs, sideOutputOffsets, readPositions, rowCounts, topicId);
@@ -143,14 +162,85 @@ public record Generation(
         if (tasks.isEmpty()) {
             return new GenerationState.Stopped();
         }
+        if (!replication.listPromoted().isEmpty()) {
+            return new GenerationState.Promoting(replication.listPromoted());
+        }
         return writers.failures().isEmpty()
                 ? new GenerationState.Running(standbys)
                 : new GenerationState.Isolating(writers.failures());
     }
 
-    /** Returns the generations whose tasks should run: this one if it is active, and the standbys. */
+    /** Returns the generations whose tasks should run: this one if it is active, the standbys, and each replica that has started. */
     public List<Generation> listCopies() {
+        Stream<Generation> started = replication.replicas().stream()
+                .filter(replica -> replica.checkpoint() != null)
+                .map(Replication.Replica::toStandby);
+        return active
+                ? Stream.of(Stream.of(this), standbys.stream(), started)
+                        .flatMap(copies -> copies)
+                        .toList()
+                : standbys;
+    }
+
+    /** Returns the {@link TaskCopy#number} in the IDs of the writers of {@code task}. Until this generation is active, those are its predecessor's. */
+    public int getWriterNumber(int task) {
+        return replication.ownerNumbers().getOrDefault(task, recovery.generationNumber());
+    }
+
+    /** Returns the {@link TaskCopy#number} of the owner of {@code task}. */
+    public int getTaskNumber(int task) {
+        return active ? replication.ownerNumbers().getOrDefault(task, number) : number;
+    }
+
+    /** Returns the owner of each task, or the replica that is about to replace it. */
+    public List<TaskCopy> listOwners() {
+        List<TaskCopy> owners = new ArrayList<>();
+        tasks.forEach(slot -> owners.add(new TaskCopy(getTaskNumber(owners.size()), owners.size(), slot)));
+        replication.listPromoted().forEach(replica -> owners.set(replica.task(), replica.toCopy()));
+        return owners;
+    }
+
+    /** Returns {@link #listOwners}, and then the other replicas. */
+    public List<TaskCopy> listTaskCopies() {
+        return Stream.concat(
+                        listOwners().stream(),
+                        replication.replicas().stream()
+                                .filter(replica -> !replica.promoted())
+                                .map(Replication.Replica::toCopy))
+                .toList();
+    }
+
+    /** Returns this generation if it is active, and its standbys. Their {@link #listTaskCopies} should run. */
+    public List<Generation> listRunningGenerations() {
         return active ? Stream.concat(Stream.of(this), standbys.stream()).toList() : standbys;
+    }
+
+    /** Returns this generation as {@code replica} starts it: a standby that begins at the replica's checkpoint, and in which it is the owner. */
+    public Generation viewFromReplica(Replication.Replica replica) {
+        Generation promoted = promoteReplicas(replica::equals, recovery);
+        // The replica's rows reach the other writers, so it must drop the same replayed rows as they do.
+        var start = new Recovery(
+                number,
+                replica.toStandby().recovery.checkpoint(),
+                recovery.outputs(),
+                Map.of(),
+                Map.of(),
+                RowCounts.ZERO);
+        return new Generation(
+                number,
+                false,
+                promoted.tasks,
+                start,
+                List.of(),
+                lastNumber,
+                writers,
+                placement,
+                promoted.replication.withoutReplicas());
+    }
+
+    /** Returns this generation as it will be after its pending promotion, but with the same recovery. */
+    public Generation assumePromotion() {
+        return promoteReplicas(Replication.Replica::promoted, recovery);
     }
 
     public int countShards() {
@@ -190,7 +280,8 @@ public record Generation(
                         selectStandbys(other -> other != removed),
                         lastNumber,
                         writers,
-                        placement);
+                        placement,
+                        replication);
             // The other standbys end, because they may be ahead of the one that takes over, and so of its next cut.
             case DataflowChange.ProposeTakeover(int successor)
             when state instanceof GenerationState.Running ->
@@ -202,7 +293,8 @@ public record Generation(
                         selectStandbys(other -> other == successor),
                         lastNumber,
                         writers,
-                        placement);
+                        placement,
+                        replication.withoutReplicas());
             case DataflowChange.CompleteTakeover(Recovery start)
             when state instanceof GenerationState.TakingOver(Generation successor) ->
                 activateTasks(successor.tasks, successor.placement, start);
@@ -210,7 +302,15 @@ public record Generation(
             case DataflowChange.RetireWriters(List<WriteFailure> failures)
             when state instanceof GenerationState.Running || state instanceof GenerationState.Isolating ->
                 new Generation(
-                        number, true, tasks, recovery, List.of(), lastNumber, writers.startEpoch(failures), placement);
+                        number,
+                        true,
+                        tasks,
+                        recovery,
+                        List.of(),
+                        lastNumber,
+                        writers.startEpoch(failures),
+                        placement,
+                        replication.withoutReplicas());
             case DataflowChange.CompleteIsolation(Checkpoint checkpoint)
             when state instanceof GenerationState.Isolating ->
                 new Generation(
@@ -221,7 +321,30 @@ public record Generation(
                         List.of(),
                         lastNumber,
                         writers.completeIsolation(),
-                        placement);
+                        placement,
+                        replication);
+            case DataflowChange.AddReplicas(Map<Integer, TaskSlot> slotsByTask)
+            when state instanceof GenerationState.Running ->
+                withReplication(
+                        replication.addReplicas(slotsByTask, lastNumber + 1),
+                        standbys,
+                        lastNumber + slotsByTask.size());
+            case DataflowChange.StartReplicas(List<Integer> numbers, Checkpoint checkpoint)
+            when state instanceof GenerationState.Running ->
+                withReplication(replication.startReplicas(numbers, checkpoint), standbys, lastNumber);
+            case DataflowChange.RemoveReplicas(List<Integer> numbers)
+            when state instanceof GenerationState.Running ->
+                withReplication(
+                        replication.removeReplicas(replica -> numbers.contains(replica.number())),
+                        standbys,
+                        lastNumber);
+            // A standby may be ahead of a new sequencer.
+            case DataflowChange.ProposePromotion(List<Integer> numbers)
+            when state instanceof GenerationState.Running || state instanceof GenerationState.Promoting ->
+                withReplication(replication.proposePromotion(numbers), List.of(), lastNumber);
+            case DataflowChange.CompletePromotion(Recovery committed)
+            when state instanceof GenerationState.Promoting ->
+                promoteReplicas(Replication.Replica::promoted, committed).withAddedRows(recovery.rowCounts());
             default ->
                 throw new IllegalStateException("%s is impossible for generation %d, which is %s"
                         .formatted(
@@ -232,21 +355,56 @@ public record Generation(
     }
 
     Generation proposeSuccessor() {
-        return new Generation(lastNumber + 1, false, tasks, recovery, List.of(), lastNumber + 1, writers, placement);
+        return new Generation(
+                lastNumber + 1,
+                false,
+                tasks,
+                recovery,
+                List.of(),
+                lastNumber + 1,
+                writers,
+                placement,
+                replication.withoutReplicas());
     }
 
     Generation withAddedRows(RowCounts added) {
         RowCounts sums = RowCounts.sumCounts(List.of(recovery.rowCounts(), added), _ -> true);
         return new Generation(
-                number, active, tasks, recovery.withRowCounts(sums), standbys, lastNumber, writers, placement);
+                number,
+                active,
+                tasks,
+                recovery.withRowCounts(sums),
+                standbys,
+                lastNumber,
+                writers,
+                placement,
+                replication);
+    }
+
+    private Generation withReplication(Replication changed, List<Generation> newStandbys, int newLastNumber) {
+        return new Generation(number, active, tasks, recovery, newStandbys, newLastNumber, writers, placement, changed);
+    }
+
+    private Generation promoteReplicas(Predicate<Replication.Replica> condition, Recovery committed) {
+        List<TaskSlot> slots = new ArrayList<>(tasks);
+        replication.replicas().stream().filter(condition).forEach(replica -> slots.set(replica.task(), replica.slot()));
+        return new Generation(
+                number,
+                active,
+                slots,
+                committed,
+                standbys,
+                lastNumber,
+                writers,
+                placement,
+                replication.promoteReplicas(condition));
     }
 
     private Generation addStandby(List<TaskSlot> slots, Checkpoint checkpoint) {
-        var start = new Recovery(lastNumber + 1, checkpoint, OutputPositions.NONE, Map.of(), Map.of(), RowCounts.ZERO);
-        Generation added = new Generation(lastNumber + 1, false, slots, start);
+        Generation added = new Generation(lastNumber + 1, false, slots, Recovery.ofStandby(lastNumber + 1, checkpoint));
         List<Generation> all =
                 Stream.concat(standbys.stream(), Stream.of(added)).toList();
-        return new Generation(number, true, tasks, recovery, all, added.number, writers, placement);
+        return new Generation(number, true, tasks, recovery, all, added.number, writers, placement, replication);
     }
 
     private List<Generation> selectStandbys(IntPredicate numberFilter) {
@@ -256,6 +414,7 @@ public record Generation(
     }
 
     private Generation activateTasks(List<TaskSlot> slots, ShardPlacement shards, Recovery start) {
-        return new Generation(number, true, slots, start, List.of(), lastNumber, WriterEpochs.INITIAL, shards);
+        return new Generation(
+                number, true, slots, start, List.of(), lastNumber, WriterEpochs.INITIAL, shards, Replication.NONE);
     }
 }

@@ -17,6 +17,11 @@ import java.util.List;
  *                         |  |      CompleteIsolation
  *         ProposeTakeover v  | CompleteTakeover
  *                      TakingOver
+ *
+ * AddReplicas,      .->          ProposePromotion
+ * StartReplicas,    |   Running  ----------------------> Promoting --. ProposePromotion
+ * RemoveReplicas    '--          <---------------------      ^-------'
+ *                                CompletePromotion
  * </pre>
  */
 public sealed interface GenerationState {
@@ -28,6 +33,9 @@ public sealed interface GenerationState {
 
     /** Its tasks commit everything but the topics of {@code failures}, whose queries are about to fail. It has no standby. */
     record Isolating(List<WriteFailure> failures) implements GenerationState {}
+
+    /** The owners of the tasks of {@code replicas} are being fenced, after which those commit. The other tasks commit meanwhile. */
+    record Promoting(List<Replication.Replica> replicas) implements GenerationState {}
 
     /** Its predecessor is being fenced, after which the tasks of {@code successor} commit. */
     record TakingOver(Generation successor) implements GenerationState {}

@@ -146,7 +146,8 @@ public final class PositionLog {
     }
 
     /**
-     * Computes where the inactive {@code generation} starts. The writers of its predecessor must have been fenced.
+     * Computes where the inactive {@code generation} starts. The writers of its predecessor must have been fenced. During a promotion, it
+     * is the argument of {@link DataflowChange.CompletePromotion}.
      *
      * @param queries the queries of the dataflow
      */
@@ -161,7 +162,10 @@ public final class PositionLog {
                 .thenApply(snapshot -> {
                     List<Progress> committed = snapshot.decodePayloads(dataflowId).stream()
                             .map(PositionLog::decodeProgress)
-                            .filter(progress -> progress.generation() == inherited.generationNumber())
+                            .filter(progress -> progress.generation()
+                                    == (progress instanceof WriterProgress writer
+                                            ? generation.getWriterNumber(writer.task())
+                                            : inherited.generationNumber()))
                             .toList();
                     return computeRecovery(generation, committed, queries);
                 });
@@ -231,14 +235,20 @@ public final class PositionLog {
         Map<Integer, Long> sideOutputOffsets = new TreeMap<>(inherited.sideOutputOffsets());
         Map<Integer, ReadPosition> readPositions = new TreeMap<>(inherited.readPositions());
         Map<Integer, WriterPosition> positionsByTask = new HashMap<>();
-        List<RowCounts> rowCounts = new ArrayList<>(List.of(inherited.rowCounts()));
+        Set<Integer> promotedTasks = generation.replication().listPromoted().stream()
+                .map(Replication.Replica::task)
+                .collect(Collectors.toSet());
+        List<RowCounts> rowCounts =
+                new ArrayList<>(promotedTasks.isEmpty() ? List.of(inherited.rowCounts()) : List.of());
         for (Progress progress : committed) {
             switch (progress) {
                 case SavedPart _ -> {}
                 case CheckpointProgress complete -> checkpoint = complete.checkpoint();
                 case WriterProgress writer -> {
                     positionsByTask.put(writer.task(), writer.toWriterPosition());
-                    rowCounts.add(writer.rowCounts());
+                    if (promotedTasks.isEmpty() || promotedTasks.contains(writer.task())) {
+                        rowCounts.add(writer.rowCounts());
+                    }
                     writer.sideOutputOffsets()
                             .forEach((partition, offset) -> sideOutputOffsets.merge(partition, offset, Math::max));
                     writer.readPositions()

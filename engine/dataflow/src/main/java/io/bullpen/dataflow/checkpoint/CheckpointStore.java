@@ -172,7 +172,7 @@ public final class CheckpointStore {
 
     CompletableFuture<?> commitCheckpoint(Checkpoint checkpoint) {
         PositionLog.Progress progress =
-                new PositionLog.CheckpointProgress(task.id().generation(), checkpoint);
+                new PositionLog.CheckpointProgress(task.getGeneration().number(), checkpoint);
         return writer.commit(List.of(
                 PositionLog.encodeProgress(storage.namespace(), task.id().dataflowId(), progress)));
     }
@@ -246,7 +246,7 @@ public final class CheckpointStore {
     private CompletableFuture<?> commitSavedPart(
             QueryState state, Checkpoint.@Nullable StateFile file, List<List<Checkpoint.StateFile>> copiedStates) {
         var part = new PositionLog.SavedPart(
-                task.id().generation(),
+                task.getGeneration().number(),
                 task.shard(),
                 task.getShardCount(),
                 file,

@@ -48,7 +48,7 @@ public interface TaskHost {
     CompletableFuture<Catalog> readLatestCatalog();
 
     /** Delivers messages between two tasks in order, unless the link fails. */
-    void sendMessage(Generation.TaskSlot slot, TaskId receiver, int senderIndex, TaskMessage message);
+    void sendMessage(Generation.TaskSlot slot, TaskId receiver, TaskId sender, TaskMessage message);
 
     /** Sends a sample of the task's source rows to the leader. It may be lost. */
     void reportSample(TaskId task, String table, SampleReport report);

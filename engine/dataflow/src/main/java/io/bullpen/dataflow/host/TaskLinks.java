@@ -76,7 +76,7 @@ public final class TaskLinks {
                             ? ShuffleMessage.countBytes(bundle.shuffleMessages())
                             : 0);
         }
-        host.sendMessage(generation.tasks().get(receiver), id.withIndex(receiver), id.index(), message);
+        host.sendMessage(generation.tasks().get(receiver), id.withIndex(receiver), id, message);
     }
 
     /** Sends a message that every task forwards to its children. */

@@ -30,6 +30,11 @@ public record TaskStatus(
         QueryDiagnostics diagnostics,
         @Nullable StandbyStatus standby,
         WriterStatus writer) {
+    /** Returns a value that changes when the counters of one of {@code tasks} start again, in another generation or after a promotion. */
+    public static int hashIds(List<TaskStatus> tasks) {
+        return tasks.stream().map(TaskStatus::toTaskId).toList().hashCode();
+    }
+
     public TaskId toTaskId() {
         return new TaskId(dataflowId, generation, taskIndex);
     }

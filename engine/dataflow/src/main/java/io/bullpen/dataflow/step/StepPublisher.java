@@ -66,7 +66,7 @@ public final class StepPublisher {
             host.sendMessage(
                     standby.tasks().get(TaskLinks.SEQUENCER_TASK),
                     new TaskId(task.id().dataflowId(), standby.number(), TaskLinks.SEQUENCER_TASK),
-                    TaskLinks.SEQUENCER_TASK,
+                    task.id(),
                     new TaskMessage.ActiveSteps(
                             catalogVersion, committed, checkpoints.getCompletePosition(), List.copyOf(stepEnds)));
         }

@@ -184,7 +184,7 @@ final class RunningTask {
     }
 
     /** Any thread may call it. What other tasks wait for is forwarded at once, because this task's thread may be busy. */
-    void deliverMessage(int sender, TaskMessage message) {
+    void deliverMessage(TaskId sender, TaskMessage message) {
         if (message instanceof TaskMessage.Bundle) {
             onMessage(sender, message);
             return;
@@ -195,10 +195,10 @@ final class RunningTask {
         scope.execute(() -> onMessage(sender, message));
     }
 
-    void onMessage(int sender, TaskMessage message) {
+    void onMessage(TaskId sender, TaskMessage message) {
         switch (message) {
             case TaskMessage.ProgressRequest _ -> reporter.repeatReport();
-            case TaskMessage.Progress progress -> reporter.onProgress(sender, progress);
+            case TaskMessage.Progress progress -> reporter.onProgress(sender.index(), progress);
             case TaskMessage.ShardEnvelope envelope ->
                 Objects.requireNonNull(shards.get(envelope.receiver()))
                         .execute(shard -> shard.onMessage(envelope.sender(), envelope.content()));

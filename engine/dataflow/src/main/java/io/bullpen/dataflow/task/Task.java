@@ -94,7 +94,7 @@ public final class Task {
         scope.execute(scope::close);
     }
 
-    public void deliverMessage(int sender, TaskMessage message) {
+    public void deliverMessage(TaskId sender, TaskMessage message) {
         RunningTask started = running;
         if (started != null) {
             started.deliverMessage(sender, message);
@@ -156,9 +156,9 @@ public final class Task {
         return opening.thenCompose(_ -> host.readLatestCatalog())
                 .thenApplyAsync(
                         latest -> {
-                            if (!latest.hasCopy(
-                                    assignment.id().dataflowId(),
-                                    assignment.id().generation())) {
+                            TaskId id = assignment.id();
+                            if (latest.findTaskCopy(id.dataflowId(), id.generation(), id.index())
+                                    .isEmpty()) {
                                 scope.close();
                             }
                             return opening.join();

@@ -7,6 +7,7 @@ import java.util.List;
 /**
  * The counters of all tasks of one generation at {@code timeMillis}.
  *
+ * @param generation is {@link TaskStatus#hashIds}
  * @param unreadCount the source records that have not been fetched
  * @param stateShares the state, in units of the memory that one thread has for it
  * @param maxUtilization the part of the last seconds in which the busiest thread of the tasks' workers had work
@@ -24,7 +25,7 @@ record LoadSample(
     static LoadSample sumTasks(long timeMillis, List<TaskStatus> tasks, long committedNanos, double maxUtilization) {
         return new LoadSample(
                 timeMillis,
-                tasks.getFirst().generation(),
+                TaskStatus.hashIds(tasks),
                 tasks.stream().mapToInt(TaskStatus::getThreadCount).sum(),
                 sumMetric(tasks, TaskMetric.BUSY_MILLIS),
                 committedNanos,

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -112,7 +113,8 @@ public record ClusterStatus(
         return workers.stream()
                 .filter(worker -> worker.state() != State.FAILED)
                 .flatMap(worker -> worker.tasks().stream())
-                .filter(task -> task.dataflowId() == dataflow.id() && task.generation() == copy.number())
+                .filter(task ->
+                        task.dataflowId() == dataflow.id() && task.generation() == copy.getTaskNumber(task.taskIndex()))
                 .toList();
     }
 
@@ -140,13 +142,23 @@ public record ClusterStatus(
                                         dataflow.getInput(reader.table()).toPartitionId(reader.partition())));
     }
 
-    /** Counts the active copy of {@code dataflow} if it runs, and the standbys that keep up with it. */
+    /** Counts the active copy of {@code dataflow} if it runs, and the standbys and the replicas of every task that keep up with it. */
     public long countCurrentCopies(DataflowEntry dataflow) {
-        return dataflow.listCopies().stream()
-                .filter(copy -> copy.active()
-                        ? isRunning(dataflow)
-                        : findStandbyStatus(dataflow, copy).isCurrent())
-                .count();
+        return dataflow.listRunningGenerations().stream()
+                .mapToLong(copy -> copy.active()
+                        ? (isRunning(dataflow) ? 1 : 0) + countCurrentReplicas(dataflow, copy)
+                        : (findStandbyStatus(dataflow, copy).isCurrent() ? 1 : 0))
+                .sum();
+    }
+
+    private long countCurrentReplicas(DataflowEntry dataflow, Generation active) {
+        return IntStream.range(0, active.tasks().size())
+                .mapToLong(task -> active.replication().listReplicas(task).stream()
+                        .filter(replica ->
+                                findStandbyStatus(dataflow, replica.toStandby()).isCurrent())
+                        .count())
+                .min()
+                .orElse(0);
     }
 
     /** Returns the workers of the latest generation of {@code dataflow}. */

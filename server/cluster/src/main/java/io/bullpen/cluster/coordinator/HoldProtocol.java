@@ -3,6 +3,8 @@ package io.bullpen.cluster.coordinator;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.GenerationState;
+import io.bullpen.catalog.TaskCopy;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.protocol.TaskId;
@@ -18,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,22 +69,19 @@ final class HoldProtocol {
             DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(dataflowId));
             earliestCutNanos = Math.max(earliestCutNanos, dataflow.computeEarliestCutNanos());
             // A standby's steps follow those of the active generation, but its readers do not.
-            for (Generation copy : includeReaders ? generation.listCopies() : List.of(generation)) {
-                int heldCount = includeReaders
-                        ? copy.tasks().size()
-                        : Math.min(1, copy.tasks().size());
-                for (int index = 0; index < heldCount; index++) {
-                    awaitedAddresses.put(
-                            new TaskId(dataflowId, copy.number(), index),
-                            copy.tasks().get(index).address());
-                }
-            }
+            Stream<TaskCopy> held = includeReaders
+                    ? generation.listRunningGenerations().stream().flatMap(copy -> copy.listTaskCopies().stream())
+                    : generation.listOwners().stream().limit(1);
+            held.forEach(copy -> awaitedAddresses.put(
+                    TaskId.of(dataflowId, copy), copy.slot().address()));
         });
     }
 
-    /** Returns false while a selected dataflow is between generations, when its committed positions are unknown. */
+    /** Returns false while a selected dataflow is between generations or promotes a replica, when its committed positions are unknown. */
     static boolean canHold(Catalog catalog, ClusterControl.Hold hold) {
-        return listGenerations(catalog, hold).values().stream().allMatch(Generation::active);
+        return listGenerations(catalog, hold).values().stream()
+                .allMatch(generation ->
+                        generation.active() && !(generation.getState() instanceof GenerationState.Promoting));
     }
 
     /**

@@ -43,7 +43,7 @@ final class WorkerRequests {
                                 .toList(),
                         (requestId, index) -> new NodeMessage.ProfileRequest(
                                 requestId,
-                                new TaskId(dataflow.id(), generation.number(), index),
+                                TaskId.ofOwner(dataflow.id(), generation, index),
                                 queryId,
                                 environment.transport().getAddress()))
                 .thenApply(tasks -> tasks.stream().flatMap(List::stream).toList());

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.membership;
 
+import io.bullpen.catalog.Generation;
 import io.bullpen.cluster.protocol.NodeMessage;
 import java.util.Collections;
 import java.util.Map;
@@ -13,11 +14,20 @@ final class FailureReports {
     private final SortedMap<String, Member> members;
     private final SortedMap<String, NodeMessage.GenerationFailure> failuresByWorker = new TreeMap<>();
 
-    FailureReports(SortedMap<String, Member> members, int dataflowId, int generation) {
+    FailureReports(SortedMap<String, Member> members, int dataflowId, Generation generation) {
         this.members = members;
         members.forEach((id, member) -> member.getHeartbeat().failures().stream()
-                .filter(failure -> failure.dataflowId() == dataflowId && failure.generation() == generation)
+                .filter(failure -> failure.dataflowId() == dataflowId && isReportOf(generation, id, failure))
                 .forEach(failure -> failuresByWorker.put(id, failure)));
+    }
+
+    /** An owner that a replica has replaced may have the number of the generation, and fails when it is fenced. */
+    private static boolean isReportOf(Generation generation, String workerId, NodeMessage.GenerationFailure failure) {
+        return generation.replication().ownerNumbers().isEmpty()
+                ? failure.generation() == generation.number()
+                : generation.listOwners().stream()
+                        .anyMatch(owner -> owner.number() == failure.generation()
+                                && owner.slot().workerId().equals(workerId));
     }
 
     static Stream<Member> streamUnreachable(Map<String, Member> members, NodeMessage.GenerationFailure failure) {

@@ -6,6 +6,7 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.ShardMap;
 import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** Operations on the transactional writers of a dataflow's last active generation. */
@@ -50,10 +52,18 @@ public record GenerationWriters(LogService log, Namespace namespace) {
 
     /** Returns the IDs of all writers that may not be fenced yet. */
     List<String> listWriterIds(DataflowEntry dataflow) {
+        return listWriterIds(dataflow, _ -> true);
+    }
+
+    /** Returns the IDs of the writers of the selected {@code tasks} that may not be fenced yet. */
+    List<String> listWriterIds(DataflowEntry dataflow, IntPredicate tasks) {
         Generation next = dataflow.proposeGeneration();
-        List<String> ids = listOutputWriterIds(dataflow, next.writers().current() + 1);
-        for (int shard = 0; shard < next.countShards(); shard++) {
-            ids.add(namespace.getStateWriterId(dataflow.id(), next.recovery().generationNumber(), shard));
+        List<String> ids = listOutputWriterIds(dataflow, next.writers().current() + 1, tasks);
+        ShardMap shards = next.createShardMap();
+        for (int shard = 0; shard < shards.getShardCount(); shard++) {
+            if (tasks.test(shards.getTask(shard))) {
+                ids.add(namespace.getStateWriterId(dataflow.id(), next.getWriterNumber(shards.getTask(shard)), shard));
+            }
         }
         return ids;
     }
@@ -61,16 +71,17 @@ public record GenerationWriters(LogService log, Namespace namespace) {
     /** Returns the IDs of the unfenced output writers that the running tasks no longer use. */
     List<String> listRetiredWriterIds(DataflowEntry dataflow) {
         return listOutputWriterIds(
-                dataflow, dataflow.proposeGeneration().writers().current());
+                dataflow, dataflow.proposeGeneration().writers().current(), _ -> true);
     }
 
-    private List<String> listOutputWriterIds(DataflowEntry dataflow, int endEpoch) {
+    private List<String> listOutputWriterIds(DataflowEntry dataflow, int endEpoch, IntPredicate tasks) {
         Generation next = dataflow.proposeGeneration();
         List<String> ids = new ArrayList<>();
         for (int epoch = next.writers().first(); epoch < endEpoch; epoch++) {
             for (int task = 0; task < next.tasks().size(); task++) {
-                ids.addAll(namespace.listOutputWriterIds(
-                        dataflow.id(), next.recovery().generationNumber(), task, epoch));
+                if (tasks.test(task)) {
+                    ids.addAll(namespace.listOutputWriterIds(dataflow.id(), next.getWriterNumber(task), task, epoch));
+                }
             }
         }
         return ids;

@@ -140,6 +140,7 @@ final class ManagedDataflow {
                         prepared -> isAwaited(successor)
                                 ? List.of()
                                 : completeTakeover(catalog, dataflow, successor, prepared, status));
+            case GenerationState.Promoting _ -> proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED);
             case GenerationState.Standby _ ->
                 throw new IllegalStateException(
                         "the latest generation of dataflow %d is a standby".formatted(dataflow.id()));

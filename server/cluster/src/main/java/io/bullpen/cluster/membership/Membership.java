@@ -147,9 +147,7 @@ public final class Membership {
     /** Returns true if a worker of {@code copy} is lost, or reports that its tasks have stopped. */
     boolean hasFailed(int dataflowId, Generation copy) {
         return copy.tasks().stream().anyMatch(this::isLost)
-                || !findFailures(dataflowId, copy.number())
-                        .getFailuresByWorker()
-                        .isEmpty();
+                || !findFailures(dataflowId, copy).getFailuresByWorker().isEmpty();
     }
 
     boolean isDraining(Generation.TaskSlot slot) {
@@ -185,7 +183,7 @@ public final class Membership {
                 .orElse(0);
     }
 
-    FailureReports findFailures(int dataflowId, int generation) {
+    FailureReports findFailures(int dataflowId, Generation generation) {
         return new FailureReports(members, dataflowId, generation);
     }
 

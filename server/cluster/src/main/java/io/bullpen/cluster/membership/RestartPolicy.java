@@ -73,7 +73,7 @@ final class RestartPolicy {
             backoff.onFailure("worker %s exited or stopped answering".formatted(lostWorkers.getFirst()));
             return Optional.of(Restart.UNCHANGED);
         }
-        FailureReports reports = membership.findFailures(dataflow.id(), generation.number());
+        FailureReports reports = membership.findFailures(dataflow.id(), generation);
         SortedMap<String, NodeMessage.GenerationFailure> failures = reports.getFailuresByWorker();
         if (!failures.isEmpty()) {
             // The wait collects the reports of the other workers, and shows whether an unreachable one is alive.

@@ -84,7 +84,7 @@ final class StandbyPolicy {
         int workerCount = catalog.countAssignedWorkers();
         Predicate<Generation> isSuspected =
                 copy -> copy.tasks().stream().anyMatch(slot -> membership.isSuspected(slot, workerCount));
-        var failures = membership.findFailures(dataflow.id(), active.number()).getFailuresByWorker();
+        var failures = membership.findFailures(dataflow.id(), active).getFailuresByWorker();
         boolean failed = membership.hasFailed(dataflow.id(), active);
         Stream<Generation> candidates = active.standbys().stream()
                 .filter(standby -> !isSuspected.test(standby) && !membership.hasFailed(dataflow.id(), standby));

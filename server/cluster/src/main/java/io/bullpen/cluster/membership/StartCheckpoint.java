@@ -51,7 +51,7 @@ final class StartCheckpoint {
             checkpointWait = wait;
             sender.accept(
                     active.tasks().getFirst().address(),
-                    new NodeMessage.CheckpointRequest(new TaskId(dataflow.id(), active.number(), 0)));
+                    new NodeMessage.CheckpointRequest(TaskId.ofOwner(dataflow.id(), active, 0)));
         }
         return checkpointNanos == wait.checkpointNanos()
                 && status.findCommittedNanos(dataflow) > checkpointNanos

@@ -81,6 +81,7 @@ final class ThreadLoads {
                                 Load::add));
                 addCopy.accept(generation, false);
                 generation.standbys().forEach(standby -> addCopy.accept(standby, true));
+                generation.replication().replicas().forEach(replica -> addCopy.accept(replica.toStandby(), true));
             }
         }
         for (Generation.TaskSlot worker : workers) {

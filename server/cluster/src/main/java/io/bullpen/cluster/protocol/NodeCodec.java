@@ -20,7 +20,7 @@ import java.util.List;
  * <pre>
  * control: | 0 | JSON |
  * bundle:  | 1 | header length: int32 | header | the rows and records of all shuffle messages |
- * header:  | dataflow | generation | receiver | incarnation | sender | step | stage | round | relayed: byte | continued: byte | shuffle message* |
+ * header:  | dataflow | generation | receiver | incarnation | sender: generation, index | step | stage | round | relayed: byte | continued: byte | shuffle message* |
  * shuffle message:  | sender | receiver | row bytes | n | n x (query, output, row count, record bytes) |
  * </pre>
  */
@@ -37,7 +37,7 @@ public final class NodeCodec {
                         NodeMessage.TaskEnvelope(
                                 TaskId receiver,
                                 long incarnation,
-                                int sender,
+                                TaskId sender,
                                 TaskMessage.Bundle bundle)
                 ? encodeBundle(receiver, incarnation, sender, bundle)
                 : List.of(ByteSlice.of(new byte[] {CONTROL}), JSON.encodeValue(message));
@@ -55,13 +55,14 @@ public final class NodeCodec {
     }
 
     private static List<ByteSlice> encodeBundle(
-            TaskId receiver, long incarnation, int sender, TaskMessage.Bundle bundle) {
+            TaskId receiver, long incarnation, TaskId sender, TaskMessage.Bundle bundle) {
         ByteWriter header = new ByteWriter();
         header.writeVarint(receiver.dataflowId());
         header.writeVarint(receiver.generation());
         header.writeVarint(receiver.index());
         header.writeVarint(incarnation);
-        header.writeVarint(sender);
+        header.writeVarint(sender.generation());
+        header.writeVarint(sender.index());
         header.writeVarint(bundle.step());
         header.writeVarint(bundle.stage());
         header.writeVarint(bundle.round());
@@ -95,7 +96,7 @@ public final class NodeCodec {
     private static NodeMessage decodeBundle(ByteReader header, ByteReader body) {
         TaskId receiver = new TaskId(header.readVarintAsInt(), header.readVarintAsInt(), header.readVarintAsInt());
         long incarnation = header.readVarint();
-        int sender = header.readVarintAsInt();
+        TaskId sender = new TaskId(receiver.dataflowId(), header.readVarintAsInt(), header.readVarintAsInt());
         long step = header.readVarint();
         int stage = header.readVarintAsInt();
         int round = header.readVarintAsInt();

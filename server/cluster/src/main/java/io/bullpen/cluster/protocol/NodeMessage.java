@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A message between nodes. */
 public sealed interface NodeMessage {
     /** Carries a message between two tasks. {@code incarnation} is that of the receiver's worker. Another cluster can have a task with the same ID at its address. */
-    record TaskEnvelope(TaskId receiver, long incarnation, int senderIndex, TaskMessage message)
-            implements NodeMessage {}
+    record TaskEnvelope(TaskId receiver, long incarnation, TaskId sender, TaskMessage message) implements NodeMessage {}
 
     /**
      * Tells the leader that a worker is alive, and what it runs.

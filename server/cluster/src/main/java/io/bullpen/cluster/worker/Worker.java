@@ -7,6 +7,7 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.LeaderEntry;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.TaskCopy;
 import io.bullpen.cluster.protocol.LeaderVerifier;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
@@ -45,7 +46,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -184,9 +184,9 @@ public final class Worker implements AutoCloseable {
                 workPools.releaseQueue(entry.getKey());
             }
         }
-        failures.values().removeIf(failure -> !catalog.hasCopy(failure.dataflowId(), failure.generation()));
+        failures.keySet().retainAll(tasks.keySet());
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
-            dataflow.listCopies().forEach(copy -> startAssignedTasks(dataflow, copy, catalog));
+            dataflow.listRunningGenerations().forEach(copy -> startAssignedTasks(dataflow, copy, catalog));
         }
         if (tasks.keySet().stream()
                 .anyMatch(task -> task.index() == 0
@@ -203,11 +203,9 @@ public final class Worker implements AutoCloseable {
 
     /** The snapshot of an older copy of Kafka can give a generation's number to other workers. */
     private boolean isAssigned(TaskId id, Catalog catalog) {
-        return Stream.ofNullable(catalog.dataflows().get(id.dataflowId()))
-                .flatMap(dataflow -> dataflow.listCopies().stream())
-                .anyMatch(copy -> copy.number() == id.generation()
-                        && id.index() < copy.tasks().size()
-                        && isOwnSlot(copy.tasks().get(id.index())));
+        return catalog.findTaskCopy(id.dataflowId(), id.generation(), id.index())
+                .filter(copy -> isOwnSlot(copy.slot()))
+                .isPresent();
     }
 
     private boolean isOwnSlot(Generation.TaskSlot slot) {
@@ -215,14 +213,20 @@ public final class Worker implements AutoCloseable {
     }
 
     private void startAssignedTasks(DataflowEntry dataflow, Generation generation, Catalog catalog) {
-        for (int index = 0; index < generation.tasks().size(); index++) {
-            TaskId id = new TaskId(dataflow.id(), generation.number(), index);
-            if (isOwnSlot(generation.tasks().get(index)) && !tasks.containsKey(id)) {
-                LOGGER.info("Starting {}{}", id, generation.active() ? "" : ", a standby");
-                workPools.assignQueue(id, generation.active(), dataflow.primary());
+        for (TaskCopy copy : generation.listTaskCopies()) {
+            TaskId id = TaskId.of(dataflow.id(), copy);
+            if (isOwnSlot(copy.slot()) && !tasks.containsKey(id)) {
+                Generation view = generation
+                        .replication()
+                        .findReplica(copy.number())
+                        .map(generation::viewFromReplica)
+                        .orElse(generation);
+                LOGGER.info(
+                        "Starting {}{}", id, view.active() ? "" : generation.active() ? ", a replica" : ", a standby");
+                workPools.assignQueue(id, view.active(), dataflow.primary());
                 Task task = new Task(
                         id,
-                        dataflow.withGeneration(generation),
+                        dataflow.withGeneration(view),
                         host,
                         protocolThreads.get((id.dataflowId() + id.generation()) % protocolThreads.size()));
                 tasks.put(id, task);
@@ -252,11 +256,11 @@ public final class Worker implements AutoCloseable {
     private void onMessage(NodeMessage message) {
         if (message
                 instanceof
-                NodeMessage.TaskEnvelope(TaskId receiver, long incarnation, int senderIndex, TaskMessage content)) {
+                NodeMessage.TaskEnvelope(TaskId receiver, long incarnation, TaskId sender, TaskMessage content)) {
             // Only a first progress report can precede its receiver, and the sequencer asks for those again.
             Task task = tasks.get(receiver);
             if (task != null && incarnation == identity.incarnation()) {
-                task.deliverMessage(senderIndex, content);
+                task.deliverMessage(sender, content);
             }
         } else if (message instanceof NodeMessage.CheckpointRequest(TaskId task)) {
             Optional.ofNullable(tasks.get(task)).ifPresent(Task::requestCheckpoint);
@@ -531,8 +535,8 @@ public final class Worker implements AutoCloseable {
         }
 
         @Override
-        public void sendMessage(Generation.TaskSlot slot, TaskId receiver, int senderIndex, TaskMessage message) {
-            NodeMessage envelope = new NodeMessage.TaskEnvelope(receiver, slot.incarnation(), senderIndex, message);
+        public void sendMessage(Generation.TaskSlot slot, TaskId receiver, TaskId sender, TaskMessage message) {
+            NodeMessage envelope = new NodeMessage.TaskEnvelope(receiver, slot.incarnation(), sender, message);
             if (slot.address().equals(identity.address())) {
                 onMessage(envelope);
             } else {

@@ -2,8 +2,12 @@ package io.bullpen.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.OutputPositions;
+import io.bullpen.catalog.RowCounts;
 import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.data.Position;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -116,7 +120,7 @@ class MembershipTest extends MembershipFixture {
     void usesOneExcludedWorkerIfThereIsNoOther() {
         runHeartbeats(1000);
         for (String id : List.of("b", "a", "c")) {
-            membership.findFailures(1, 1).countLinkFailure(id);
+            membership.findFailures(1, createGeneration(1)).countLinkFailure(id);
             runHeartbeats(100);
         }
 
@@ -129,9 +133,12 @@ class MembershipTest extends MembershipFixture {
         failuresByWorker.putAll(Map.of("a", List.of(failure), "b", List.of(failure)));
         runHeartbeats(1000);
 
-        assertThat(membership.findFailures(1, 1).findMostInvolved()).isEqualTo("c");
-        assertThat(membership.findFailures(1, 1).hasBrokenLink()).isTrue();
-        assertThat(membership.findFailures(1, 2).getFailuresByWorker()).isEmpty();
+        assertThat(membership.findFailures(1, createGeneration(1)).findMostInvolved())
+                .isEqualTo("c");
+        assertThat(membership.findFailures(1, createGeneration(1)).hasBrokenLink())
+                .isTrue();
+        assertThat(membership.findFailures(1, createGeneration(2)).getFailuresByWorker())
+                .isEmpty();
     }
 
     private void withholdHeartbeats(List<String> workerIds, int durationMillis) {
@@ -154,5 +161,16 @@ class MembershipTest extends MembershipFixture {
         return membership.listUsableSlots().stream()
                 .map(Generation.TaskSlot::workerId)
                 .toList();
+    }
+
+    private static Generation createGeneration(int number) {
+        var start = new Generation.Recovery(
+                number,
+                Checkpoint.createInitial(Position.BEGINNING, List.of()),
+                OutputPositions.NONE,
+                Map.of(),
+                Map.of(),
+                RowCounts.ZERO);
+        return new Generation(number, /* active= */ true, List.of(), start);
     }
 }

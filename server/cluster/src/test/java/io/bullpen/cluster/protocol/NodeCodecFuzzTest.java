@@ -24,7 +24,7 @@ class NodeCodecFuzzTest {
                 new NodeMessage.TaskEnvelope(
                         task,
                         10,
-                        4,
+                        new TaskId(1, 2, 4),
                         new TaskMessage.Bundle(
                                 5,
                                 6,

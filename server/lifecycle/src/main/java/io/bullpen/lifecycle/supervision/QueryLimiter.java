@@ -47,7 +47,7 @@ final class QueryLimiter {
                     task -> task.rowCounts().results().forEach((id, count) -> rowCounts.merge(id, count, Long::sum)));
             LongSummaryStatistics times =
                     tasks.stream().mapToLong(TaskStatus::committedNanos).summaryStatistics();
-            return new OutputSample(tasks.getFirst().generation(), times.getMin(), times.getMax(), rowCounts);
+            return new OutputSample(TaskStatus.hashIds(tasks), times.getMin(), times.getMax(), rowCounts);
         }
     }
 

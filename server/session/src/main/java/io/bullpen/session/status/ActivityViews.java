@@ -62,7 +62,8 @@ public record ActivityViews(Catalog catalog, List<WorkerActivity> workers) {
         return workers.stream()
                 .flatMap(worker -> worker.tasks().stream()
                         .filter(task -> task.task().dataflowId() == dataflowId
-                                && task.task().generation() == generation.number())
+                                && task.task().generation()
+                                        == generation.getTaskNumber(task.task().index()))
                         .flatMap(task -> task.steps().stream()
                                 .map(timing -> new StepPhase.TaskStep(worker.workerId(), task.task(), timing))))
                 .collect(Collectors.groupingBy(task -> task.timing().step(), TreeMap::new, Collectors.toList()))
