@@ -1,5 +1,10 @@
 package io.bullpen.planner;
 
+import io.bullpen.plan.logical.ChangesNode;
+import io.bullpen.plan.physical.LatestRows;
+import io.bullpen.plan.physical.ResultChanges;
+import io.bullpen.plan.physical.RunningGroups;
+import io.bullpen.data.SqlType;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
@@ -115,6 +120,31 @@ final class OperatorFormatter {
                                         .collect(Collectors.toMap(
                                                 NamedExpression::name,
                                                 column -> "LOCF(" + formatExpression(column.expression()) + ")"))));
+            case LatestRows latest ->
+                "LatestRows every=%s keys=%s%s columns=%s"
+                        .formatted(
+                                formatDuration(latest.intervalNanos()),
+                                formatExpressions(latest.keys()),
+                                latest.time() == null ? "" : " time=" + formatExpression(latest.time()) + " horizon=" + formatDuration(latest.horizonNanos()),
+                                formatExpressions(List.copyOf(latest.columns())));
+            case RunningGroups groups ->
+                "RunningGroups %severy=%s %s%s"
+                        .formatted(
+                                groups.revised() ? "revised " : "",
+                                formatDuration(groups.intervalNanos()),
+                                formatAggregation(groups.groupKeys(), groups.calls()),
+                                groups.expiry() == null
+                                        ? ""
+                                        : " freed=%s+%s".formatted(formatExpression(groups.keys().get(groups.expiry().keyIndex())), formatDuration(groups.expiry().delayNanos())));
+            case ResultChanges changes -> {
+                changes.values().forEach(value -> labelsByColumnName.put(value.name(), formatExpression(value.expression())));
+                labelsByColumnName.put(changes.changeTime().name(), ChangesNode.CHANGE_TIME_NAME);
+                labelsByColumnName.put(changes.deleted().name(), ChangesNode.DELETED_NAME);
+                List<Expression> having = Expressions.splitConjuncts(changes.condition()).stream()
+                        .filter(term -> !term.equals(RunningGroups.HAS_ROWS) && !term.equals(Literal.of(true, SqlType.BOOLEAN)))
+                        .toList();
+                yield "ResultChanges keys=" + formatExpressions(changes.keys()) + (having.isEmpty() ? "" : " having=" + formatExpressions(having));
+            }
             case TopRows top -> {
                 labelBounds(top.windowStart(), top.windowEnd());
                 labelRanks(top.rowNumber());

@@ -129,7 +129,7 @@ public record ReferenceEntry(
         }
     }
 
-    /** Returns the time of the last change at or before {@code timeNanos}, or {@code Long.MIN_VALUE}. */
+    @Override
     public long findLastChangeNanos(long timeNanos) {
         return hasDueChange(timeNanos)
                 ? schedule.get(getSchedule().countChanges(timeNanos) - 1).timeNanos()

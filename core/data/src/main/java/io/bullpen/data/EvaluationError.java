@@ -12,7 +12,9 @@ public enum EvaluationError {
     INVALID_CAST("invalid cast"),
     INVALID_ARGUMENT("invalid function argument"),
     /** The error of a whole result row, never of an expression. */
-    RESULT_TOO_LARGE("result row too large");
+    RESULT_TOO_LARGE("result row too large"),
+    /** The error of an input row of LATEST, never of an expression. */
+    REVISION_TOO_LATE("revision too late");
 
     private final String reason;
 

@@ -1,5 +1,8 @@
 package io.bullpen.planner.cost;
 
+import io.bullpen.plan.physical.LatestRows;
+import io.bullpen.plan.physical.ResultChanges;
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
@@ -215,6 +218,16 @@ public final class RowEstimator {
                         1.0 + filled.windowCount());
             }
             case TopRows top -> applyTopRows(top, input);
+            case LatestRows latest -> {
+                RowEstimate changed = applyAggregation(new RowEstimate.Groups(latest.keys(), latest.intervalNanos(), latest.intervalNanos()), input, 1);
+                // Most changes retract one row and add another.
+                yield changed.selectRows(2, changed.sample());
+            }
+            case RunningGroups groups -> applyAggregation(
+                    new RowEstimate.Groups(
+                            groups.revised() ? groups.keys() : Objects.requireNonNull(input.groups()).keys(), groups.intervalNanos(), groups.intervalNanos()),
+                    input,
+                    1);
             case PhysicalOperator.Join join -> applyJoin(input, estimateJoinRows(node, join));
             case PhysicalOperator.TableJoin _ -> applyJoin(input, input.rowsPerEvent());
             case PhysicalOperator.Scan _,
@@ -224,8 +237,7 @@ public final class RowEstimator {
                     PhysicalOperator.TileSort _,
                     PhysicalOperator.Over _,
                     PhysicalOperator.RowNumber _,
-                    SessionStarts _,
-                    PhysicalOperator.Output _ -> input;
+                    SessionStarts _, ResultChanges _, PhysicalOperator.Output _ -> input;
         };
     }
 

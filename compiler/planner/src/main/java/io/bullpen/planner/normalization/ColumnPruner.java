@@ -1,5 +1,6 @@
 package io.bullpen.planner.normalization;
 
+import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
@@ -23,7 +24,7 @@ final class ColumnPruner {
 
     /** Requires that the arguments and result columns of all segments are marked. */
     List<Segment> pruneSegments(List<Segment> unpruned) {
-        List<Segment> segments = unpruned.stream().map(this::pruneTopRows).toList();
+        List<Segment> segments = unpruned.stream().map(this::pruneStoredRows).toList();
         if (segments.isEmpty() || !(segments.getFirst() instanceof Segment.Combination combination)) {
             return segments;
         }
@@ -50,7 +51,10 @@ final class ColumnPruner {
         return Stream.concat(Stream.of(pruned), segments.stream().skip(1)).toList();
     }
 
-    private Segment pruneTopRows(Segment segment) {
+    private Segment pruneStoredRows(Segment segment) {
+        if (segment instanceof Segment.WholeKey(var input, String stateId, LatestRows latest, var provided)) {
+            return new Segment.WholeKey(input, stateId, latest.withColumns(latest.columns().stream().filter(readColumns::contains).toList()), provided);
+        }
         return segment instanceof Segment.WholeKey(var input, String stateId, TopRows top, var provided)
                 ? new Segment.WholeKey(
                         input,

@@ -1,5 +1,14 @@
 package io.bullpen.planner.normalization;
 
+import io.bullpen.plan.logical.ChangesNode;
+import io.bullpen.plan.physical.GroupExpiry;
+import io.bullpen.plan.logical.LatestNode;
+import io.bullpen.plan.physical.LatestRows;
+import java.util.OptionalLong;
+import io.bullpen.plan.physical.ResultChanges;
+import io.bullpen.plan.physical.RunningGroups;
+import io.bullpen.data.TypeKind;
+import io.bullpen.plan.expression.Window;
 import io.bullpen.data.SqlType;
 import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateCall;
@@ -127,6 +136,8 @@ public final class QueryNormalizer {
             case GapFillNode fill -> addGapFill(fill);
             case WindowTopNNode topN -> addTopN(topN);
             case RowTopNNode topN -> addRowTopN(topN);
+case LatestNode latest -> addLatest(latest);
+case ChangesNode changes -> addChanges(changes);
             case UnionNode union ->
                 continueAfter(new UnionNormalizer(union.inputs().stream()
                                 .map(this::normalizeBranch)
@@ -376,8 +387,7 @@ public final class QueryNormalizer {
                 aggregate.window(),
                 fill.windowCount(),
                 input.keys(),
-                aggregate.bounds().start(),
-                aggregate.bounds().end(),
+                Objects.requireNonNull(aggregate.bounds()).start(), aggregate.bounds().end(),
                 carried,
                 input.placement());
         segments.add(new Segment.WholeKey(input, deriveStateId(inputName), filled, provided));
@@ -428,6 +438,108 @@ public final class QueryNormalizer {
         omitPartialWindows(topN, top.windowStart());
     }
 
+    private void addLatest(LatestNode latest) {
+        ChangesNode changes = query.plan().listNodes(ChangesNode.class).getFirst();
+        Expression logicalTime = latest.time();
+        Expression time = logicalTime == null ? null : bindings.resolveExpression(logicalTime);
+        List<Expression> times = Stream.ofNullable(time).toList();
+        // It reports errors, and its state is large, so no predicate moves behind it.
+        Segment.Input input = finishInput(latest.keys(), times, eventTieBreakers, /* defersKeyPredicates= */ false);
+        inputName = Digest.createName(
+                "latest",
+                inputName,
+                times,
+                latest.horizonNanos(),
+                changes.intervalNanos(),
+                changes.listRevisingTables().stream().map(ReferenceTable::name).toList(),
+                query.startNanos());
+        List<Expression> values = new ArrayList<>(List.of(LatestRows.EVENT_TIME));
+        latest.columns().forEach(column -> values.add(bindings.inlineColumns(column)));
+        eventTieBreakers.forEach(key -> values.add(key.expression()));
+        var rows = new LatestRows(
+                input.keys(),
+                List.copyOf(Expressions.collectColumns(values)),
+                time,
+                latest.horizonNanos(),
+                changes.intervalNanos(),
+                changes.listRevisingTables(),
+                input.placement());
+        segments.add(new Segment.WholeKey(input, deriveStateId(inputName), rows, provided));
+        eventTieBreakers = Stream.concat(
+                        Stream.of(SortKey.ofAscending(LatestRows.EVENT_TIME)),
+                        eventTieBreakers.isEmpty() ? Stream.of(SortKey.ofAscending(PhysicalOperator.SEQUENCE)) : eventTieBreakers.stream())
+                .toList();
+        resultKeys = List.of();
+        scope = inputName;
+    }
+
+    private void addChanges(ChangesNode changes) {
+        List<AggregateCall> calls = changes.calls().stream().map(bindings::resolveCall).toList();
+        boolean revised = changes.findLatest().isPresent();
+        List<SortKey> order = revised && calls.stream().anyMatch(AggregateCall::dependsOnOrder) ? eventTieBreakers : List.of();
+        order.forEach(key -> pruner.markRead(key.expression()));
+        List<Expression> logicalKeys = changes.getInputRequirements().getFirst().groupKeys();
+        List<Expression> resolvedKeys = bindings.resolveExpressions(logicalKeys);
+        Segment.Input input = revised ? finishInput(logicalKeys, listArguments(calls), List.of()) : finishInput(changes, listArguments(calls));
+        boolean twoPhase = segments.isEmpty() ? query.strategy() == Strategy.TWO_PHASE : input.order() == null;
+        distinguishInput(input.pipeline().findJoinsReadBy(listArguments(calls)));
+        GroupExpiry expiry = findExpiry(changes, resolvedKeys, input.keys());
+        inputName = Digest.createName(
+                "running", inputName, changes.intervalNanos(), query.startNanos(), expiry == null ? List.of() : List.of(expiry.keyIndex(), expiry.delayNanos()));
+        GroupKeys keys = GroupKeys.of(input.keys(), scope);
+        bindGroupKeys(changes.keys(), keys);
+        List<AggregateCall> namedCalls = bindGroupCalls(calls);
+        Routing placement = keys.translateRouting(input.placement());
+        if (!revised) {
+            var panes = new Window(Window.Kind.TUMBLE, changes.intervalNanos(), changes.intervalNanos(), 0);
+            segments.add(new Segment.Aggregate(input, deriveStateId(inputName), panes, keys, null, namedCalls, twoPhase));
+            input = new Segment.Input(RowPipeline.EMPTY, keys.listColumns(), placement, new MergeOrder(keys.listColumns(), List.of()));
+        }
+        var groups = new RunningGroups(
+                changes.intervalNanos(), (revised ? keys : keys.computeFrom(keys)).keys(), namedCalls, revised, order, expiry, input.placement());
+        segments.add(new Segment.WholeKey(input, deriveStateId(inputName), groups, provided));
+        addResultChanges(changes, new Segment.Input(pipeline, keys.listColumns(), placement, null), expiry);
+    }
+
+    /** {@code resolvedKeys} correspond to the keys of {@code changes}, and {@code stateKeys} are those of its operators. */
+    private static @Nullable GroupExpiry findExpiry(ChangesNode changes, List<Expression> resolvedKeys, List<Expression> stateKeys) {
+        for (int index = 0; index < resolvedKeys.size(); index++) {
+            OptionalLong ageNanos = RequiredHistory.boundKeyAge(changes.keys().get(index).expression(), changes.input());
+            if (ageNanos.isPresent() && stateKeys.contains(resolvedKeys.get(index))) {
+                return new GroupExpiry(stateKeys.indexOf(resolvedKeys.get(index)), ageNanos.getAsLong() + changes.intervalNanos());
+            }
+        }
+        return null;
+    }
+
+    private void addResultChanges(ChangesNode changes, Segment.Input input, @Nullable GroupExpiry expiry) {
+        Expression having = bindings.resolveExpression(changes.condition());
+        // An aggregation without keys has a result even over no rows.
+        Expression condition = changes.keys().isEmpty() ? having : Expressions.combineConjuncts(List.of(RunningGroups.HAS_ROWS, having));
+        List<Expression> results = bindings.resolveExpressions(changes.results().stream().map(NamedExpression::expression).toList());
+        List<Boolean> areKeys = changes.results().stream().map(result -> ChangesNode.isKey(changes.keys(), result.expression())).toList();
+        inputName = Digest.createName("changes", inputName, pipeline.listOperators(), condition, results, areKeys, resultKeys);
+        List<NamedExpression> values = new ArrayList<>();
+        for (int index = 0; index < results.size(); index++) {
+            var value = new NamedExpression(Digest.createName("result", inputName, index), results.get(index));
+            if (!areKeys.get(index)) {
+                values.add(value);
+            }
+            bindings.bindColumn(changes.results().get(index).name(), areKeys.get(index) ? value.expression() : value.toReference());
+        }
+        var operator = new ResultChanges(
+                input.keys(),
+                condition,
+                values,
+                Stream.concat(resultKeys.stream(), results.stream()).filter(value -> value.type().kind() == TypeKind.VARCHAR).toList(),
+                bindColumn(changes.changeTime(), ChangesNode.CHANGE_TIME_NAME),
+                bindColumn(changes.deleted(), ChangesNode.DELETED_NAME),
+                expiry,
+                input.placement());
+        segments.add(new Segment.WholeKey(input, deriveStateId(inputName), operator, provided));
+        pipeline = RowPipeline.EMPTY;
+    }
+
     private void addResult() {
         List<Expression> columns = bindings.resolveExpressions(query.plan().root().columns().stream()
                 .<Expression>map(NamedExpression::toReference)
@@ -470,23 +582,25 @@ public final class QueryNormalizer {
                 needsMerge ? Stream.concat(sortKeys, eventTieBreakers.stream()).toList() : null);
     }
 
+    private Segment.Input finishInput(List<Expression> logicalKeys, List<Expression> arguments, @Nullable List<SortKey> tieBreakers) {
+        return finishInput(logicalKeys, arguments, tieBreakers, /* defersKeyPredicates= */ true);
+    }
+
     /**
-     * Ends {@code pipeline} at a keyed operator. Predicates on its keys move to the next pipeline, so that queries
+     * Ends {@code pipeline} at a keyed operator. If {@code defersKeyPredicates}, predicates on its keys move to the next pipeline, so that queries
      * which differ only in them share the operator.
      *
      * @param tieBreakers null if the operator requires no order
      */
     private Segment.Input finishInput(
-            List<Expression> logicalKeys, List<Expression> arguments, @Nullable List<SortKey> tieBreakers) {
-        List<Expression> resolvedKeys = bindings.resolveExpressions(logicalKeys);
+            List<Expression> logicalKeys, List<Expression> arguments, @Nullable List<SortKey> tieBreakers, boolean defersKeyPredicates) { List<Expression> resolvedKeys = bindings.resolveExpressions(logicalKeys);
         resultKeys = replaceConstantKeys(resolvedKeys);
         addErrorFilter(resolvedKeys, arguments);
         List<Expression> keys = Digest.sortCanonically(
                 resultKeys.stream().filter(key -> !(key instanceof Literal)).toList());
         // The purpose of SINGLE is a selective query, so it filters before it moves rows.
         // Without keys, the operator may be the output, which no constant predicate can follow.
-        RowPipeline.Split split = query.strategy() == Strategy.SINGLE || keys.isEmpty()
-                ? new RowPipeline.Split(pipeline, RowPipeline.EMPTY)
+        RowPipeline.Split split = query.strategy() == Strategy.SINGLE || keys.isEmpty() || !defersKeyPredicates ? new RowPipeline.Split(pipeline, RowPipeline.EMPTY)
                 : pipeline.splitKeyPredicates(keys);
         String rowsName = Digest.createName("rows", inputName, split.before().listOperators());
         Routing placement = choosePlacement(keys, rowsName);

@@ -43,6 +43,7 @@ public sealed interface Segment {
     /**
      * Ends in a window aggregation with the state {@code stateId}.
      *
+     * @param bounds null if it ends in the partial aggregates of panes that divide the windows, and so has no state
      * @param twoPhase true if rows may be aggregated in any task, so that only partial aggregates need the placement
      */
     record Aggregate(
@@ -50,8 +51,7 @@ public sealed interface Segment {
             String stateId,
             Window window,
             GroupKeys keys,
-            WindowBounds bounds,
-            List<AggregateCall> calls,
+            @Nullable WindowBounds bounds, List<AggregateCall> calls,
             boolean twoPhase)
             implements Segment {}
 

@@ -1,5 +1,6 @@
 package io.bullpen.planner.sharing;
 
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -68,6 +69,7 @@ final class ArrivalOrderPlanner {
         return getConsumers(node).stream().allMatch(consumer -> switch (consumer.operator()) {
             case WindowMerge merge -> !dependsOnOrder(merge.calls()) || inOrder;
             case PaneAggregate coarser -> !dependsOnOrder(coarser.calls());
+case RunningGroups groups -> !dependsOnOrder(groups.calls());
             case PhysicalOperator.Exchange _ -> mergesInOrder(consumer, false);
             case PhysicalOperator.Scan _,
                     PhysicalOperator.Combining _,
@@ -84,7 +86,7 @@ final class ArrivalOrderPlanner {
             switch (consumer.operator()) {
                 case WindowMerge merge
                 when dependsOnOrder(merge.calls()) -> replaceOperator(consumer, merge.withOrderedInput());
-                case WindowMerge _, PaneAggregate _ -> {}
+                case WindowMerge _, PaneAggregate _, RunningGroups _ -> {}
                 case PhysicalOperator.Scan _,
                         PhysicalOperator.Combining _,
                         PhysicalOperator.RowWise _,

@@ -1,5 +1,7 @@
 package io.bullpen.planner.sharing;
 
+import io.bullpen.plan.physical.ResultChanges;
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.RankFunction;
@@ -178,7 +180,9 @@ public final class PlanBuilder {
                                 source.addPipeline(input.pipeline()), top.keys(), top.order(), top.limit(), paneNanos)
                         .enforceProperties(input.placement(), input.order());
             }
-            case FilledWindows _ -> source.addPipeline(input.pipeline());
+            case FilledWindows _, ResultChanges _ -> source.addPipeline(input.pipeline());
+            // The routing also returns the partial aggregates of split keys to their owners.
+            case RunningGroups groups when !groups.revised() -> source.addExchange(new Exchange(input.placement(), input.order()));
             default -> source.addRoutedPipeline(input.pipeline(), input);
         };
     }

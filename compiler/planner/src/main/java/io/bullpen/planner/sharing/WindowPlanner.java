@@ -37,7 +37,8 @@ final class WindowPlanner {
     private static final Comparator<PlanNode> BY_CONSUMER_COUNT = Comparator.comparingInt(PlanNode::countConsumers);
 
     private final Map<String, SharedMerge> mergesByStateId = new HashMap<>();
-    private final Map<String, SharedPane> panesById = new HashMap<>();
+    private final Map<String, Partials> partialsByStateId = new HashMap<>();
+private final Map<String, SharedPane> panesById = new HashMap<>();
 
     /** The panes from which other aggregations may be derived, by their keys and then by the rows that they cover. */
     private final Map<GroupKeys, Map<Rows, SharedPane>> reusablePanes = new LinkedHashMap<>();
@@ -62,24 +63,29 @@ final class WindowPlanner {
         }
     }
 
-    /** Adds {@code segment} after {@code source}, and returns the node that emits its windows. */
+    /** Adds {@code segment} after {@code source}, and returns the node that emits its windows, or else its partial aggregates. */
     PlanNode addAggregate(PlanNode source, Segment.Aggregate segment) {
+        Segment.WindowBounds bounds = segment.bounds();
+        if (bounds == null) {
+            Partials partials = partialsByStateId.computeIfAbsent(segment.stateId(), _ -> addPartials(source, segment));
+            partials.pane.addConsumer(segment.window(), segment.calls());
+            return partials.node;
+        }
         SharedMerge merge = mergesByStateId.computeIfAbsent(
-                segment.stateId(), _ -> createMerge(addPartials(source, segment), segment));
+                segment.stateId(), _ -> createMerge(addPartials(source, segment), segment, bounds));
         segment.calls().forEach(call -> merge.callsByName.put(call.name(), call));
         merge.pane.addConsumer(segment.window(), segment.calls());
         return merge.node;
     }
 
-    private static SharedMerge createMerge(Partials partials, Segment.Aggregate segment) {
+    private static SharedMerge createMerge(Partials partials, Segment.Aggregate segment, Segment.WindowBounds bounds) {
         GroupKeys keys = segment.keys();
         Routing placement = keys.translateRouting(segment.input().placement());
         Map<String, AggregateCall> calls = new TreeMap<>();
         Supplier<PhysicalOperator> operator = () -> new PhysicalOperator.WindowMerge(
                 segment.window(),
                 keys.computeFrom(keys).keys(),
-                segment.bounds().start(),
-                segment.bounds().end(),
+                bounds.start(), bounds.end(),
                 List.copyOf(calls.values()),
                 placement);
         var provided = new StreamProperties(placement, null);

@@ -58,7 +58,8 @@ final class BindingContext {
     private final IdentityHashMap<SqlNode, Expression> valuesBySubquery = new IdentityHashMap<>();
 
     private final @Nullable Instant statementTime;
-    private int generatedNameCount;
+    private @Nullable SqlSelect changingSelect;
+private int generatedNameCount;
     private int scanCount;
 
     BindingContext(DefinitionExpander expander, @Nullable Instant statementTime) {
@@ -73,8 +74,17 @@ final class BindingContext {
     /** Returns true if {@code relation} can become stored rows, which allow SQL that a standing query or a view cannot have. */
     boolean canStoreRows(Relation relation) {
         return statementTime != null
-                && !expander.isExpanding()
+                && !expander.isExpanding() && changingSelect == null
                 && (relation.window() == null || relation.window().grouped());
+    }
+
+    /** Names the SELECT to which the statement's EMIT CHANGES belongs. */
+    void setChangingSelect(SqlSelect select) {
+        changingSelect = select;
+    }
+
+    @Nullable EmitClause findEmitClause(SqlSelect select) {
+        return select.equals(changingSelect) ? expander.getSyntax().getEmitClause() : null;
     }
 
     DefinitionExpander getExpander() {

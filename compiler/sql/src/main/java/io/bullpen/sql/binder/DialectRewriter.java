@@ -1,5 +1,6 @@
 package io.bullpen.sql.binder;
 
+import org.jspecify.annotations.Nullable;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.sql.SqlScript;
@@ -65,6 +66,8 @@ final class DialectRewriter {
     /** The count of tokens at the current nesting depth since the last comma. */
     private int runLength;
 
+    private @Nullable EmitClause emitClause;
+
     DialectRewriter(TokenCursor cursor) {
         this.cursor = cursor;
         implicitAliases = new ImplicitAliases(cursor);
@@ -105,6 +108,11 @@ final class DialectRewriter {
         return lines;
     }
 
+    /** Returns the clause that {@link #normalizeTokens} has removed, if any. */
+    @Nullable EmitClause getEmitClause() {
+        return emitClause;
+    }
+
     private void normalizeWord(Token previous, Token word) {
         if (word.matches("timestamp")) {
             skipTimeZoneClause();
@@ -134,6 +142,11 @@ final class DialectRewriter {
             while (Stream.of("join", "left", "inner", "outer").anyMatch(cursor.peekToken()::matches)) {
                 lines.add(new Line(cursor.readToken().value(), word));
             }
+        } else if (word.matches("emit") && followsOperand() && next.matches("changes")) {
+            if (!brackets.isEmpty() || emitClause != null) {
+                throw word.createError(SqlState.FEATURE_NOT_SUPPORTED, EmitClause.OUTERMOST_MESSAGE);
+            }
+            emitClause = EmitClause.readFrom(cursor, word);
         } else if (word.matches("tolerance") && followsOperand() && next.matches("interval")) {
             lines.add(new Line("AND " + SqlScript.quoteIdentifier(TOLERANCE_NAME) + " =", word));
         } else if ((word.matches("ignore") || word.matches("respect")) && cursor.tryConsume("nulls", ")")) {

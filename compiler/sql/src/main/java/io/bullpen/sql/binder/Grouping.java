@@ -1,5 +1,8 @@
 package io.bullpen.sql.binder;
 
+import io.bullpen.plan.logical.ChangesNode;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -53,7 +56,8 @@ final class Grouping {
     /** The named call for each distinct unnamed one. */
     private final Map<AggregateCall, AggregateCall> calls = new LinkedHashMap<>();
 
-    private final int fillCount;
+    private final boolean hasWindow;
+private final int fillCount;
     private final GroupingSets sets;
     private Expression setIndex = Literals.ofInt(0);
 
@@ -62,14 +66,19 @@ final class Grouping {
 
     /** Groups {@code input} by each of {@code sets}, which must include the window unless the rows are stored. */
     Grouping(BindingContext context, Relation input, SqlNode clause, GroupingSets sets) {
+        this(context, input, clause, sets, null);
+    }
+
+    /** With an {@code emitClause}, the groups have no window, and {@link #buildChanges} follows. */
+    Grouping(BindingContext context, Relation input, SqlNode clause, GroupingSets sets, @Nullable EmitClause emitClause) {
+        hasWindow = !input.isStored() && emitClause == null;
         List<Expression> terms = sets.listTerms();
         this.sets = sets;
         this.context = context;
         this.input = input;
         inputBinder = new ExpressionBinder(context, input.scope());
         inputColumns = input.scope().collectColumns();
-        window = input.isStored()
-                ? createWindowColumns(BoundedQuery.WINDOW_OF_STORED_ROWS, SqlType.ofTimestamp(0))
+        window = !hasWindow ? createWindowColumns(BoundedQuery.WINDOW_OF_STORED_ROWS, SqlType.ofTimestamp(0))
                 : bindWindow(clause, terms);
         WindowColumns ungrouped = input.window();
         fillCount = ungrouped == null ? 0 : ungrouped.fillCount();
@@ -157,7 +166,7 @@ final class Grouping {
     static QueryException createUnwindowedError(BindingContext context, SqlNode node) {
         return context.createUnsupportedError(
                 node,
-                "an aggregation needs a window; add OVER (...), or select from TABLE(TUMBLE(TABLE t,"
+                "an aggregation needs a window; add OVER (...), or end the query with EMIT CHANGES EVERY INTERVAL '1' SECOND, or select from TABLE(TUMBLE(TABLE t,"
                         + " DESCRIPTOR(time_column), INTERVAL '1' SECOND)) and GROUP BY window_start, window_end");
     }
 
@@ -211,7 +220,7 @@ final class Grouping {
 
     private AggregateCall nameCall(AggregateCall unnamed) {
         AggregateCall call = context.nameCall(unnamed);
-        if (fillsGaps() || (input.isStored() && keys.isEmpty())) {
+        if (fillsGaps() || (!hasWindow && keys.isEmpty())) {
             // This group has a result even without rows.
             context.declareColumn(new Column(call.name(), call.type(), true));
         }
@@ -260,6 +269,35 @@ final class Grouping {
                 .forEach(column -> columns.add(new NamedExpression(column.name(), column)));
         columns.add(new NamedExpression(indexColumn.name(), Literals.ofInt(index)));
         return new ProjectNode(buildAggregation(keys.stream().filter(isGrouped).toList()), List.copyOf(columns));
+    }
+
+    /** Builds the changes of the {@code result} of each group that satisfies {@code having}. */
+    Relation buildChanges(EmitClause clause, NameScope result, @Nullable Expression having) {
+        List<NamedExpression> results = new ArrayList<>();
+        List<NameScope.Field> fields = new ArrayList<>();
+        for (NameScope.Field field : result.fields()) {
+            if (List.of(ChangesNode.CHANGE_TIME_NAME, ChangesNode.DELETED_NAME).contains(field.name())) {
+                throw clause.createUnsupportedError("EMIT CHANGES adds the column \"%s\"; rename the selected one".formatted(field.name()));
+            }
+            Expression value = field.expression();
+            ColumnReference column = context.createColumn("result", value.type(), !ChangesNode.isKey(keys, value) || context.isNullable(value));
+            results.add(new NamedExpression(column.name(), value));
+            fields.add(new NameScope.Field("", field.name(), column));
+        }
+        ColumnReference changeTime = context.createColumn(ChangesNode.CHANGE_TIME_NAME, clause.getTimeType(), false);
+        ColumnReference deleted = context.createColumn(ChangesNode.DELETED_NAME, SqlType.BOOLEAN, false);
+        fields.add(new NameScope.Field("", ChangesNode.CHANGE_TIME_NAME, changeTime));
+        fields.add(new NameScope.Field("", ChangesNode.DELETED_NAME, deleted));
+        var node = new ChangesNode(
+                input.node(),
+                clause.intervalNanos(),
+                List.copyOf(keys),
+                List.copyOf(calls.values()),
+                Objects.requireNonNullElse(having, Literal.of(true, SqlType.BOOLEAN)),
+                List.copyOf(results),
+                changeTime,
+                deleted);
+        return new Relation(node, new NameScope(List.copyOf(fields)), changeTime, null);
     }
 
     /** Builds the aggregation of the calls bound so far. Its scope serves only to name the window's time. */

@@ -1,5 +1,8 @@
 package io.bullpen.sql.binder;
 
+import org.apache.calcite.sql.SqlOrderBy;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlWith;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;
@@ -39,13 +42,13 @@ final class QueryBinder {
     }
 
     LogicalPlan bindStandingQuery(Collection<? extends Table> tables) {
-        SqlNode query = syntax.parseQuery();
+        SqlNode query = parseOutermostQuery();
         Relation relation = bindRelation(query, tables);
         if (relation.eventTime() == null) {
             throw context.createUnsupportedError(
                     query, "a standing query must read a stream; name a table with a WATERMARK first in FROM");
         }
-        return relation.buildPlan(context);
+        return LatestBinder.requireAggregated(context, query, relation.buildPlan(context));
     }
 
     LogicalPlan bindView(Collection<? extends Table> tables) {
@@ -55,9 +58,8 @@ final class QueryBinder {
     BoundedQuery bindBoundedQuery(Collection<? extends Table> tables) {
         return context.getComputedTables()
                 .resolveStatement(SortedQueries.bindQuery(
-                        context,
-                        syntax.parseQuery(),
-                        query -> bindRelation(query, tables).buildPlan(context)));
+                        context, parseOutermostQuery(),
+ query -> LatestBinder.requireAggregated(context, query, bindRelation(query, tables).buildPlan(context))));
     }
 
     Expression bindExpression(String table, List<Column> columns, UnaryOperator<Expression> converter) {
@@ -75,6 +77,19 @@ final class QueryBinder {
         NameScope scope = NameScope.declareColumns(context, table, columns.subList(0, count))
                 .appendFields(excluded);
         return new ExpressionBinder(context, scope).bindExpression(syntax.parseExpression(), converter);
+    }
+
+    private SqlNode parseOutermostQuery() {
+        SqlNode query = syntax.parseOutermostQuery();
+        EmitClause clause = syntax.getEmitClause();
+        if (clause != null) {
+            SqlNode body = query instanceof SqlOrderBy ordered ? ordered.query : query;
+            if (!((body instanceof SqlWith with ? with.body : body) instanceof SqlSelect select)) {
+                throw clause.createUnsupportedError("EMIT CHANGES needs one SELECT with GROUP BY; move the rest of the query to a subquery");
+            }
+            context.setChangingSelect(select);
+        }
+        return query;
     }
 
     private Relation bindRelation(SqlNode query, Collection<? extends Table> tables) {

@@ -24,12 +24,14 @@ final class QuerySyntax {
 
     private final TokenCursor cursor;
     private final String normalizedText;
+private final @Nullable EmitClause emitClause;
     private final List<Token> tokensByLine = new ArrayList<>();
 
     QuerySyntax(SqlText text) {
         cursor = new TokenCursor(text.text(), text.offset());
         StringJoiner joiner = new StringJoiner("\n");
-        for (DialectRewriter.Line line : new DialectRewriter(cursor).normalizeTokens()) {
+        var rewriter = new DialectRewriter(cursor);
+for (DialectRewriter.Line line : rewriter.normalizeTokens()) {
             joiner.add(line.text());
             line.text().lines().forEach(_ -> tokensByLine.add(line.token()));
         }
@@ -37,9 +39,20 @@ final class QuerySyntax {
             throw cursor.createSyntaxError("a query or an expression");
         }
         normalizedText = joiner.toString();
+emitClause = rewriter.getEmitClause();
     }
 
+    @Nullable EmitClause getEmitClause() {
+        return emitClause;
+    }
+
+    /** Parses a query that is part of others, and so cannot have EMIT CHANGES. */
     SqlNode parseQuery() {
+        refuseEmitClause();
+        return parseOutermostQuery();
+    }
+
+    SqlNode parseOutermostQuery() {
         try {
             return SqlParser.create(normalizedText, CONFIG).parseQuery();
         } catch (SqlParseException exception) {
@@ -48,6 +61,7 @@ final class QuerySyntax {
     }
 
     SqlNode parseExpression() {
+refuseEmitClause();
         try {
             return SqlParser.create(normalizedText, CONFIG).parseExpression();
         } catch (SqlParseException exception) {
@@ -58,6 +72,12 @@ final class QuerySyntax {
     /** Returns the first token at {@code position}. */
     Token getToken(@Nullable SqlParserPos position) {
         return tokensByLine.get(position == null ? 0 : Math.clamp(position.getLineNum(), 1, tokensByLine.size()) - 1);
+    }
+
+    private void refuseEmitClause() {
+        if (emitClause != null) {
+            throw emitClause.createUnsupportedError(EmitClause.OUTERMOST_MESSAGE);
+        }
     }
 
     private QueryException translateError(SqlParseException exception) {

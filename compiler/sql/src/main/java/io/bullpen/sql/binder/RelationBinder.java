@@ -89,6 +89,8 @@ final class RelationBinder {
                 Relation relation = bindRelation(call.operand(0), depth + 1);
                 yield relation.withScope(applyAlias(relation.scope(), call));
             }
+            case SqlCall call when call.getKind() == SqlKind.COLLECTION_TABLE && SqlNodes.getFunctionName(call.operand(0)).equals(LatestBinder.FUNCTION) ->
+                LatestBinder.bindLatest(context, call.operand(0), source -> bindRelation(source, depth + 1));
             case SqlCall call
             when call.getKind() == SqlKind.COLLECTION_TABLE ->
                 new WindowTableBinder(context, call.operand(0)).bindWindow(source -> bindRelation(source, depth + 1));
@@ -119,7 +121,8 @@ final class RelationBinder {
                 : bindRelation(from, select.getWhere(), depth);
         Relation joined = TableSubqueries.joinTables(
                 context, select.getWhere(), joinSubqueries(select.getWhere(), input, depth), this::findTableColumns);
-        return context.locateErrors(select, () -> new SelectBinder(context, select, joined).bindSelect());
+        EmitClause clause = context.findEmitClause(select);
+        return context.locateErrors(select, () -> clause == null ? new SelectBinder(context, select, joined).bindSelect() : new SelectBinder(context, select, joined, clause).bindChanges(clause));
     }
 
     /** Makes the value of each scalar subquery in {@code where} a column of {@code input}. A subquery cannot name the outer columns. */

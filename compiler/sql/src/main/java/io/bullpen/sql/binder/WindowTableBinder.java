@@ -56,7 +56,7 @@ final class WindowTableBinder {
             default ->
                 throw context.createUnsupportedError(
                         call,
-                        "table function %s is not supported; use TUMBLE, HOP, CUMULATE or SESSION".formatted(function));
+                        "table function %s is not supported; use TUMBLE, HOP, CUMULATE, SESSION or LATEST".formatted(function));
         };
     }
 

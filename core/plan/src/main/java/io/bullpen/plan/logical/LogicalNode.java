@@ -24,8 +24,7 @@ public sealed interface LogicalNode
                 GapFillNode,
                 SessionAggregateNode,
                 RowTopNNode,
-                WindowTopNNode,
-                UnionNode,
+                WindowTopNNode, LatestNode, ChangesNode, UnionNode,
                 StreamJoinNode {
     default List<LogicalNode> getInputs() {
         return switch (this) {

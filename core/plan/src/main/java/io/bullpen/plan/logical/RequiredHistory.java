@@ -1,5 +1,6 @@
 package io.bullpen.plan.logical;
 
+import java.util.OptionalLong;
 import io.bullpen.data.SaturatingMath;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
@@ -80,6 +81,12 @@ public final class RequiredHistory {
                 .reduce(UNBOUNDED, Math::min);
     }
 
+    /** Bounds the event time at which a row of {@code input} can be added or revised, minus the value of {@code key} in that row. */
+    public static OptionalLong boundKeyAge(Expression key, LogicalNode input) {
+        long nanos = TimeUnit.NANOSECONDS.convert(boundAge(key, input).max());
+        return Math.abs((double) nanos) < UNBOUNDED / 2.0 ? OptionalLong.of(nanos) : OptionalLong.empty();
+    }
+
     /** Returns the longest interval that DATE_TRUNC with {@code unit} maps to one value, if it is known. */
     public static Optional<Duration> findUnitDuration(Expression unit) {
         return Optional.ofNullable(
@@ -96,7 +103,7 @@ public final class RequiredHistory {
                         .reduce(0, Math::max);
                 yield Math.min(frameNanos, boundKeyLifetime(over));
             }
-            case SessionAggregateNode _ -> UNBOUNDED;
+            case SessionAggregateNode _, LatestNode _, ChangesNode _ -> UNBOUNDED;
             case GapFillNode fill -> fill.getTimeRequirements().idleNanos();
             case StreamJoinNode join -> join.range().getRetentionNanos();
             case ScanNode _,
@@ -170,6 +177,11 @@ public final class RequiredHistory {
                         .reduce(Age::uniteWith)
                         .orElseThrow();
             case StreamJoinNode join -> boundJoinedAge(name, join);
+            // The time of a row can lie in its future, so only the upper bound holds.
+            case LatestNode latest -> latest.time() instanceof ColumnReference time && time.name().equals(name)
+                    ? Age.ZERO.addNanos(-UNBOUNDED).uniteWith(Age.ZERO.extendMax(latest.horizonNanos()))
+                    : Age.UNKNOWN;
+            case ChangesNode _ -> Age.UNKNOWN;
             case FilterNode _, LookupJoinNode _, TableJoinNode _, OverNode _, GapFillNode _, WindowTopNNode _ ->
                 boundColumnAge(name, node.getInputs().getFirst());
         };

@@ -29,7 +29,7 @@ public record ResultTiming(List<DelayedWindow> windows) {
     }
 
     public static List<ResultTiming> listBranches(LogicalNode node) {
-        if (node instanceof ScanNode || node instanceof SessionAggregateNode) {
+        if (node instanceof ScanNode || node instanceof SessionAggregateNode || node instanceof ChangesNode) {
             return List.of(IMMEDIATE);
         }
         List<Window> ownWindows = node.getTimeRequirements().windows();

@@ -65,6 +65,11 @@ public final class ReferenceVersion implements ReferenceRows {
         return this;
     }
 
+    @Override
+    public long findLastChangeNanos(long timeNanos) {
+        return Long.MIN_VALUE;
+    }
+
     public Bounds getBounds() {
         return bounds;
     }

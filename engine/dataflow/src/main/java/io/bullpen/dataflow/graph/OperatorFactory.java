@@ -1,5 +1,9 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.plan.physical.LatestRows;
+import io.bullpen.runtime.expression.RowErrorListener;
+import io.bullpen.runtime.keyed.WholeKeyOperator;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.output.DownstreamQueries;
 import io.bullpen.dataflow.graph.output.OutputCollector;
@@ -65,7 +69,7 @@ final class OperatorFactory {
             case PhysicalOperator.TableJoin join ->
                 new TableJoinOperator(
                         join,
-                        bindVersions(join.search().table(), fragment.getStages().getStage(input.getStageIndex())),
+                        bindVersions(join.search().table(), fragment.getStages().getStage(input.getStageIndex()), input),
                         scope,
                         downstream);
             case PhysicalOperator.RowNumber numbering -> new RowNumberOperator(numbering, scope, downstream);
@@ -74,7 +78,7 @@ final class OperatorFactory {
             case PhysicalOperator.Exchange _ ->
                 createExchange(node, input, new ExchangeBuilder.Ends(fragment, fragment, fragment), downstream);
             case PhysicalOperator.Stateful stateful ->
-                addStatefulNode(node.id(), stateful, fragment, input, downstream);
+                addStatefulNode(node, stateful, fragment, input, downstream);
             case PhysicalOperator.Scan _, PhysicalOperator.Union _, PhysicalOperator.Output _ ->
                 throw new IllegalArgumentException("node " + node.id() + " has no operator");
         };
@@ -143,7 +147,7 @@ final class OperatorFactory {
                         queries.bindErrorListener(node, input, scope.getOriginScope(), true, errors));
             case PhysicalOperator.RankFilter filter ->
                 FilterOperator.ofRowFilter(new RankFilter(filter, scope.getOriginScope()), scope, output);
-            case PhysicalOperator.LookupJoin join -> createJoin(join, stage, scope, output);
+            case PhysicalOperator.LookupJoin join -> FilterOperator.ofJoin(join, bindVersions(join.table(), stage, input), scope, output);
             case PhysicalOperator.TileSort sort -> createTileSort(sort, stage, scope, output);
         };
     }
@@ -153,9 +157,22 @@ final class OperatorFactory {
         return FilterOperator.ofJoin(join, bindVersions(join.table(), stage), input, output);
     }
 
+    /** A batch of revised rows names its version, and any other has that of the step. */
+    private Supplier<ReferenceVersion> bindVersions(ReferenceTable table, Stage stage, NodeOutput input) {
+        if (!input.getLineage().revised()) {
+            return bindVersions(table, stage);
+        }
+        ReferenceRows rows = findReferenceRows(table);
+        ColumnReader times = input.getScope().getOriginScope().bind(LatestRows.VERSION_TIME);
+        return () -> rows.getVersion(times.read().getWords()[0]);
+    }
+
+    private ReferenceRows findReferenceRows(ReferenceTable table) {
+        return Objects.requireNonNull(referenceRows.get(table.name()), "referenceRows has no table " + table.name());
+    }
+
     private Supplier<ReferenceVersion> bindVersions(ReferenceTable table, Stage stage) {
-        String name = table.name();
-        ReferenceRows rows = Objects.requireNonNull(referenceRows.get(name), "referenceRows has no table " + name);
+        ReferenceRows rows = findReferenceRows(table);
         return () -> rows.getVersion(stage.getStep().getVersionNanos());
     }
 
@@ -183,14 +200,24 @@ final class OperatorFactory {
         return sort;
     }
 
-    private Operator addStatefulNode(
-            String nodeId,
+    private Operator addStatefulNode(PhysicalNode node,
             PhysicalOperator.Stateful operator,
             Fragment fragment,
             NodeOutput input,
             BatchConsumer downstream) {
-        StatefulNode predecessor = previous.statefulNodes().get(nodeId);
-        StatefulNode stateful = StatefulNode.create(nodeId, operator, input, downstream, memory, predecessor);
+        var context = new WholeKeyOperator.Context() {
+            @Override
+            public ReferenceRows getReferenceRows(ReferenceTable table) {
+                return findReferenceRows(table);
+            }
+
+            @Override
+            public RowErrorListener bindErrorListener(boolean canFail) {
+                return queries.bindErrorListener(node, input, input.getScope(), canFail, fragment.getOutputs());
+            }
+        };
+        StatefulNode predecessor = previous.statefulNodes().get(node.id());
+        StatefulNode stateful = StatefulNode.create(node.id(), operator, input, downstream, context, memory, predecessor);
         registerNode(stateful, fragment, input);
         return stateful;
     }

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.host;
 
+import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.StreamEntry;
@@ -55,9 +56,21 @@ public final class PlanCache {
             for (ReferenceTable table : query.plan().listReferenceTables()) {
                 rowsByTable.put(
                         table.name(),
-                        timeNanos -> latestCatalog.get().getReference(table).getVersion(timeNanos));
+                        new LatestReference(latestCatalog, table));
             }
         }
         return rowsByTable;
+    }
+
+    private record LatestReference(Supplier<Catalog> catalog, ReferenceTable table) implements ReferenceRows {
+        @Override
+        public ReferenceVersion getVersion(long timeNanos) {
+            return catalog.get().getReference(table).getVersion(timeNanos);
+        }
+
+        @Override
+        public long findLastChangeNanos(long timeNanos) {
+            return catalog.get().getReference(table).findLastChangeNanos(timeNanos);
+        }
     }
 }

@@ -1,5 +1,11 @@
 package io.bullpen.runtime.keyed;
 
+import io.bullpen.plan.physical.LatestRows;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.physical.ResultChanges;
+import io.bullpen.runtime.expression.RowErrorListener;
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
@@ -54,12 +60,24 @@ public abstract class WholeKeyOperator implements KeyedOperator {
         keyIdBuffer = borrower.bindIndexArray();
     }
 
-    public static KeyedOperator create(PhysicalOperator.WholeKey plan, InputBinder input, BatchConsumer downstream) {
+    /** What the graph provides to an operator beyond its input. */
+    public interface Context {
+        ReferenceRows getReferenceRows(ReferenceTable table);
+
+        /** Returns the listener of the input rows that the operator removes, which must be none unless it {@code canFail}. */
+        RowErrorListener bindErrorListener(boolean canFail);
+    }
+
+    /** Only {@link LatestRows} needs a {@code context}. */
+ public static KeyedOperator create(PhysicalOperator.WholeKey plan, InputBinder input, BatchConsumer downstream, @Nullable Context context) {
         return switch (plan) {
             case TopRows top -> new TopRowsOperator(top, input, downstream);
             case SessionStarts starts -> new SessionStartsOperator(starts, input, downstream);
             case SessionGroups sessions -> new SessionGroupsOperator(sessions, input, downstream);
             case FilledWindows filled -> new FilledWindowsOperator(filled, input, downstream);
+            case LatestRows latest -> new LatestRowsOperator(latest, input, downstream, Objects.requireNonNull(context));
+            case RunningGroups groups -> groups.revised() ? new RevisedGroupsOperator(groups, input, downstream) : new GrowingGroupsOperator(groups, input, downstream);
+            case ResultChanges changes -> new ResultChangesOperator(changes, input, downstream);
         };
     }
 
@@ -79,7 +97,13 @@ public abstract class WholeKeyOperator implements KeyedOperator {
     /** Copies the records of {@code sourceIds}, whose columns have {@code sourceFormat}, to the new keys {@code targetIds}. */
     abstract void copyRecords(OperatorState source, RowFormat sourceFormat, int[] sourceIds, int[] targetIds);
 
-    abstract void importBlock(LegacyBlock block);
+    /** Only the operators that existed in the formats 1 to 3 implement it. */
+    void importBlock(LegacyBlock block) {
+        throw new IllegalStateException(getClass().getSimpleName() + " has no state in the formats 1 to 3");
+    }
+
+    /** Precedes the rows of {@code step}. */
+    void prepareStep(Step step) {}
 
     /** Returns true if a later version of a key's row replaces the earlier ones in the formats 1 to 3. */
     boolean hasOneRowPerKey() {
@@ -123,6 +147,7 @@ public abstract class WholeKeyOperator implements KeyedOperator {
     @Override
     public final void beginStep(Step step) {
         emittedNanos = step.start().timeNanos();
+prepareStep(step);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.keyed;
 
+import io.bullpen.runtime.state.RecordBytes;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
@@ -46,6 +47,15 @@ final class WindowOutput {
     /** Returns what the operator has passed with the result at {@code index} of the batch. */
     long getTag(int index) {
         return tags.getLong(index);
+    }
+
+    long getEndNanos(int index) {
+        return ends.getLong(index);
+    }
+
+    /** Lets a later call define {@code column} again. */
+    void removeColumn(ColumnReference column) {
+        writersByColumn.remove(column);
     }
 
     /** Defines a column whose rows {@code writer} replaces for each batch, unless the column is defined. */
@@ -111,6 +121,11 @@ final class WindowOutput {
     void setLastRow(byte[] source, int offset, int length) {
         rowStarts.add(rowBytes.getLength());
         rowBytes.writeBytes(source, offset, length);
+    }
+
+    /** Is {@link #setLastRow(byte[], int, int)} for a row in a page. */
+    void setLastRow(long address, int length) {
+        rowStarts.add(RecordBytes.appendBytes(address, length, rowBytes));
     }
 
     void emitBatch() {

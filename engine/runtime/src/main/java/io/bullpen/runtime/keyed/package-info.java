@@ -5,6 +5,7 @@
  * batch --> WholeKeyOperator --> WindowOutput --> batches of results
  *             RecordOperator     a record of rows per key: top rows, filled windows
  *             SessionBounds      the latest session of each key
+ *             PendingKeys        the keys that the next snapshot of a changing result revises
  * </pre>
  */
 package io.bullpen.runtime.keyed;

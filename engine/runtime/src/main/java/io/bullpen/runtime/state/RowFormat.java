@@ -106,7 +106,7 @@ public final class RowFormat {
             target.getArray()[index] = mark;
             ByteWriter.putLong(target.getArray(), index + 1, word);
             if (isWide(i)) {
-                ByteWriter.putLong(target.getArray(), index + 1 + Long.BYTES, column.getHighWord(row));
+                ByteWriter.putLong(target.getArray(), index + 1 + Long.BYTES, mark == Vector.PRESENT ? column.getHighWord(row) : 0);
             }
         }
     }

@@ -87,7 +87,7 @@ class ExpiringStateTest {
     private static long measurePeakBytes(PhysicalOperator.WholeKey plan, int stepCount, boolean forcesSweeps) {
         var harness = new OperatorHarness<>(
                 new Random(1),
-                (input, downstream) -> WholeKeyOperator.create(plan, input, downstream),
+                (input, downstream) -> WholeKeyOperator.create(plan, input, downstream, null),
                 List.of(PhysicalOperator.TIME));
         OpenedState state = OpenedState.openNew(
                 harness.getOperator(),

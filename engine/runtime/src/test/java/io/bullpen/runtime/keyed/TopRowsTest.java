@@ -150,7 +150,7 @@ class TopRowsTest {
     private static OperatorHarness<KeyedOperator> createHarness(TopRows plan, Random random) {
         return new OperatorHarness<>(
                 random,
-                (input, downstream) -> WholeKeyOperator.create(plan, input, downstream),
+                (input, downstream) -> WholeKeyOperator.create(plan, input, downstream, null),
                 List.of(END, KEY, VALUE, NUMBER, plan.function().deriveColumn(NUMBER)));
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.lifecycle.query;
 
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.DataflowInput;
@@ -97,6 +98,7 @@ final class QueryReplacement {
 
     private static void checkCompatible(QueryEntry old, QueryDraft draft) {
         checkUnchanged("streams", formatStreams(old.query().plan()), formatStreams(draft.plan()));
+        checkChanges(old.query().plan(), draft.plan());
         checkDelays(old, draft);
         checkUnchanged("'topic'", old.topic(), draft.options().findTopic());
         checkUnchanged("'format'", old.query().format(), draft.options().format());
@@ -110,6 +112,16 @@ final class QueryReplacement {
                 "'retention'",
                 old.options().getOrDefault("retention", "the default"),
                 draft.options().written().get("retention"));
+    }
+
+    /** A consumer of a changing result holds its last snapshot, which no other definition continues. */
+    private static void checkChanges(LogicalPlan oldPlan, LogicalPlan newPlan) {
+        if (!oldPlan.equals(newPlan) && (ChangesNode.findIn(oldPlan).isPresent() || ChangesNode.findIn(newPlan).isPresent())) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a replacement cannot change, add or remove EMIT CHANGES or the SELECT that has it, because consumers would keep"
+                            + " rows of the old definition; create the new definition under another name");
+        }
     }
 
     private static void checkDelays(QueryEntry old, QueryDraft draft) {

@@ -1,5 +1,7 @@
 package io.bullpen.lifecycle.supervision;
 
+import io.bullpen.plan.logical.ChangesNode;
+import io.bullpen.data.SaturatingMath;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.QueryEntry;
@@ -89,8 +91,9 @@ record VersionCollector(ClusterControl control, Scope term) {
                 || catalog.findFailure(query.topic())
                         .filter(failure -> failure.computeEndNanos() > checkpointNanos || failure.delaysRemoval())
                         .isPresent();
-        return mayRun
-                ? Math.max(query.query().startNanos(), Math.min(checkpointNanos, query.endNanos()))
+        // LATEST retracts a row in the version that it joined at the last snapshot.
+        long lagNanos = ChangesNode.findIn(query.query().plan()).map(changes -> changes.intervalNanos() + 1).orElse(0L);
+        return mayRun ? Math.max(query.query().startNanos(), SaturatingMath.addSaturated(Math.min(checkpointNanos, query.endNanos()), -lagNanos))
                 : Long.MAX_VALUE;
     }
 }

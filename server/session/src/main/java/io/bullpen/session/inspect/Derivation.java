@@ -1,5 +1,9 @@
 package io.bullpen.session.inspect;
 
+import io.bullpen.plan.logical.ChangesNode;
+import io.bullpen.plan.logical.LatestNode;
+import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
@@ -85,6 +89,10 @@ record Derivation(LogicalNode node, List<Span> spans) {
                 yield deriveFromWindow(extended, fill.input(), start.toReference(), end.toReference());
             }
             case OverNode over -> deriveFromFrames(over);
+            case ChangesNode _, LatestNode _ ->
+                throw new QueryException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "a changing result derives from all earlier rows of its group; select those rows from the stream");
             case WindowTopNNode _, StreamJoinNode _ -> deriveFromRows(node);
             case RowTopNNode topN -> {
                 Derivation rows = deriveFromRows(node);

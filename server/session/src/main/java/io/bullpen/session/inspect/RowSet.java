@@ -1,5 +1,7 @@
 package io.bullpen.session.inspect;
 
+import io.bullpen.plan.logical.ChangesNode;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -70,14 +72,14 @@ final class RowSet {
         List<AggregateCall> calls = switch (consumer) {
             case WindowAggregateNode aggregate -> aggregate.calls();
             case SessionAggregateNode sessions -> sessions.calls();
+case ChangesNode changes -> changes.calls();
             case OverNode over -> over.calls().stream().map(OverCall::aggregate).toList();
             case ScanNode _,
                     FilterNode _,
                     ProjectNode _,
                     LookupJoinNode _,
                     TableJoinNode _,
-                    GapFillNode _,
-                    TopNNode _,
+                    GapFillNode _, LatestNode _, TopNNode _,
                     UnionNode _,
                     StreamJoinNode _ -> List.of();
         };

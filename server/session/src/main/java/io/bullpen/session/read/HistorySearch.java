@@ -1,5 +1,7 @@
 package io.bullpen.session.read;
 
+import io.bullpen.plan.logical.ChangesNode;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
@@ -93,8 +95,7 @@ record HistorySearch(Replay replay, @Nullable QueryEntry origin) {
                     LookupJoinNode _,
                     TableJoinNode _,
                     WindowAggregateNode _,
-                    GapFillNode _,
-                    TopNNode _,
+                    GapFillNode _, LatestNode _, ChangesNode _, TopNNode _,
                     UnionNode _,
                     StreamJoinNode _ -> Long.MAX_VALUE;
         };

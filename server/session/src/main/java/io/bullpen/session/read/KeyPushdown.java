@@ -1,5 +1,7 @@
 package io.bullpen.session.read;
 
+import io.bullpen.plan.logical.ChangesNode;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
@@ -89,6 +91,8 @@ public final class KeyPushdown {
             case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, TableJoinNode _, UnionNode _ -> List.of();
             case WindowAggregateNode aggregate -> NamedExpression.toReferences(aggregate.keys());
             case SessionAggregateNode sessions -> NamedExpression.toReferences(sessions.keys());
+            // The output of a ChangesNode need not have its keys, and LATEST reports errors for all keys.
+            case ChangesNode _, LatestNode _ -> List.of();
             case OverNode _, GapFillNode _, TopNNode _, StreamJoinNode _ ->
                 base.getInputRequirements().getFirst().groupKeys();
         };

@@ -1,5 +1,7 @@
 package io.bullpen.session.read;
 
+import io.bullpen.plan.logical.ChangesNode;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.ZoneDatabase;
@@ -134,8 +136,7 @@ public final class TimeAnalysis {
                     SessionAggregateNode _,
                     GapFillNode _,
                     RowTopNNode _,
-                    WindowTopNNode _,
-                    StreamJoinNode _ -> inputs.stream().reduce(TimeRange.ALL, TimeRange::intersect);
+                    WindowTopNNode _, LatestNode _, ChangesNode _, StreamJoinNode _ -> inputs.stream().reduce(TimeRange.ALL, TimeRange::intersect);
         };
     }
 
@@ -159,8 +160,7 @@ public final class TimeAnalysis {
     /** Bounds the times of the rows in one input of {@code node} that affect its results at {@code outputTimes}. */
     static TimeRange boundInputTimes(LogicalNode node, int inputIndex, TimeRange outputTimes) {
         TimeRange times = outputTimes.plus(boundInputShift(node, inputIndex));
-        return node instanceof OverNode || node instanceof SessionAggregateNode
-                ? times.minus(new TimeRange(0, RequiredHistory.boundFrames(node)))
+        return node instanceof OverNode || node instanceof SessionAggregateNode || node instanceof ChangesNode ? times.minus(new TimeRange(0, RequiredHistory.boundFrames(node)))
                 : times;
     }
 
@@ -169,6 +169,9 @@ public final class TimeAnalysis {
         return switch (node) {
             case WindowAggregateNode aggregate -> boundWindowShift(aggregate.window());
             case RowTopNNode topN -> boundWindowShift(topN.window());
+            // A change of a reference table revises rows of any age.
+            case ChangesNode changes -> new TimeRange(changes.listRevisingTables().isEmpty() ? -changes.intervalNanos() : Long.MIN_VALUE, 0);
+            case LatestNode _ -> new TimeRange(Long.MIN_VALUE, 0);
             case SessionAggregateNode _, GapFillNode _ ->
                 new TimeRange(-node.getTimeRequirements().idleNanos(), 0);
             case StreamJoinNode join -> {
@@ -349,6 +352,8 @@ public final class TimeAnalysis {
                 column.equals(sessions.windowEnd())
                         ? windowEnd
                         : boundNamedOffset(column, sessions.keys(), node, times);
+            case ChangesNode changes -> column.equals(changes.changeTime()) ? windowEnd : TimeRange.ALL;
+            case LatestNode _ -> TimeRange.ALL;
             case RowTopNNode topN when column.equals(topN.windowStart()) -> boundStartOffset(topN.window());
             case RowTopNNode topN when column.equals(topN.windowEnd()) -> windowEnd;
             case GapFillNode fill

@@ -1,5 +1,7 @@
 package io.bullpen.session.read;
 
+import io.bullpen.plan.logical.ChangesNode;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.TypeKind;
@@ -197,8 +199,8 @@ public final class TimeConditions {
                         List.of(),
                         over.calls().stream().map(OverCall::aggregate).toList());
             case GapFillNode fill -> fill.carried();
-            case FilterNode _, LookupJoinNode _, TableJoinNode _, WindowTopNNode _, UnionNode _, StreamJoinNode _ ->
-                List.of();
+            case ChangesNode changes -> listColumns(List.of(), List.of(), changes.changeTime());
+            case FilterNode _, LookupJoinNode _, TableJoinNode _, WindowTopNNode _, LatestNode _, UnionNode _, StreamJoinNode _ -> List.of();
         };
     }
 

@@ -52,6 +52,10 @@ public record EventRow(
         return new EventRow(timeNanos, table, partition, offset, key, newValues);
     }
 
+    EventRow withTime(long newTimeNanos) {
+        return new EventRow(newTimeNanos, table, partition, offset, key, values);
+    }
+
     EventRow withTable(String newTable) {
         return new EventRow(timeNanos, newTable, partition, offset, key, values);
     }

@@ -28,9 +28,15 @@ final class GroupContents {
         List<@Nullable Object> values = new ArrayList<>(key);
         values.add(startNanos);
         values.add(endNanos);
+        values.addAll(computeValues());
+        return EventRow.ofWindow(endNanos, key, values.toArray());
+    }
+
+    List<@Nullable Object> computeValues() {
+        List<@Nullable Object> values = new ArrayList<>();
         for (RunningAggregate aggregate : aggregates) {
             values.add(aggregate.computeResult());
         }
-        return EventRow.ofWindow(endNanos, key, values.toArray());
+        return values;
     }
 }

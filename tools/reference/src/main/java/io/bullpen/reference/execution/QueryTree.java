@@ -1,5 +1,7 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.plan.logical.ChangesNode;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.plan.logical.LogicalNode;
 import java.util.ArrayList;
@@ -85,6 +87,13 @@ public final class QueryTree {
                 : Math.max(1, path.lastIndexOf(keyedNodes.getLast().node()));
         for (int nodeIndex = 1; nodeIndex < path.size(); nodeIndex++) {
             LogicalNode node = path.get(nodeIndex);
+            if (node instanceof LatestNode) {
+                // One operator has this node, the aggregation and all between them.
+                ChangesNode changes = ChangesNode.findIn(query.plan()).orElseThrow();
+                level = addNode(level, index, index, () -> new SnapshotAggregation(changes, operators, keyFilter == null ? _ -> true : keyFilter));
+                level = addNode(level, index, index, () -> operators.createOperator(path.getLast(), query.startNanos()));
+                break;
+            }
             if (shardFilter != null && nodeIndex == filterIndex) {
                 level = addNode(level, index, index, () -> keyedNodes.getLast().createShardFilter(shardFilter));
             }

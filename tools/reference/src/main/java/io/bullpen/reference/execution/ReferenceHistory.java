@@ -1,5 +1,7 @@
 package io.bullpen.reference.execution;
 
+import java.util.NavigableSet;
+import java.util.Objects;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.table.ReferenceTable;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ReferenceHistory {
     private final ReferenceEntry entry;
     private final ReferenceTable table;
+private final NavigableSet<Long> changeTimes = new TreeSet<>();
     private final Map<List<@Nullable Object>, Version> latestVersions = new HashMap<>();
 
     /** The row that is valid from {@code timeNanos}, which is null after a deletion. */
@@ -29,6 +32,7 @@ final class ReferenceHistory {
         table = entry.table();
         for (ReferenceEntry.Change change : (Iterable<ReferenceEntry.Change>) entry.streamAllChanges()::iterator) {
             long timeNanos = change.timeNanos();
+changeTimes.add(timeNanos);
             if (change.truncate()) {
                 latestVersions.replaceAll((_, previous) -> new Version(timeNanos, null, previous));
             }
@@ -51,6 +55,11 @@ final class ReferenceHistory {
             version = version.previous();
         }
         return version == null ? null : version.row();
+    }
+
+    /** Returns the time of the first change at or after {@code timeNanos}, or {@code Long.MAX_VALUE}. */
+    long findNextChange(long timeNanos) {
+        return Objects.requireNonNullElse(changeTimes.ceiling(timeNanos), Long.MAX_VALUE);
     }
 
     /** Returns the primary keys of the rows that have ever had each value of {@code columns}, unless that contains a NULL. */

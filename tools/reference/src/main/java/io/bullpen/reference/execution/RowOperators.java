@@ -1,5 +1,7 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.plan.logical.ChangesNode;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Column;
 import io.bullpen.data.EvaluationError;
@@ -90,22 +92,30 @@ final class RowOperators {
                         createInterpreter(topN.input()),
                         MissingRows.findMinWindowStart(topN.input(), topN.awaitsInput(), startNanos));
             case WindowTopNNode topN -> new GroupRanking(topN, createInterpreter(topN.input()));
+            case ChangesNode changes -> new SnapshotAggregation(changes, this, _ -> true);
+            case LatestNode _ -> throw new IllegalArgumentException("node runs within its aggregation: " + node);
         };
     }
 
     /** Creates the last operator of a query, which removes the rows that have an error in a column or are too large. */
     static RowOperator createResultCheck() {
         return (rows, _, output) -> rows.forEach(row -> {
-            EvaluationError error = BoxedValues.findError(row.values());
+            EvaluationError error = findResultError(row.key(), Arrays.asList(row.values()));
             if (error != null) {
                 output.removeRow(row, error);
-            } else if (countStringBytes(row.key()) + countStringBytes(Arrays.asList(row.values()))
-                    > StandingQuery.MAX_RESULT_STRING_BYTES) {
-                output.removeRow(row, EvaluationError.RESULT_TOO_LARGE);
             } else {
                 output.addRow(row);
             }
         });
+    }
+
+    static @Nullable EvaluationError findResultError(List<@Nullable Object> key, List<@Nullable Object> values) {
+        EvaluationError error = null;
+        for (Object value : values) {
+            error = BoxedValues.mergeError(error, value);
+        }
+        boolean isTooLarge = countStringBytes(key) + countStringBytes(values) > StandingQuery.MAX_RESULT_STRING_BYTES;
+        return error == null && isTooLarge ? EvaluationError.RESULT_TOO_LARGE : error;
     }
 
     private static long countStringBytes(List<@Nullable Object> values) {
@@ -175,7 +185,7 @@ final class RowOperators {
                 rows.forEach(row -> output.addRow(row.withValues(Evaluator.evaluateAll(columns, row.values()))));
     }
 
-    private ReferenceHistory getHistory(ReferenceTable table) {
+    ReferenceHistory getHistory(ReferenceTable table) {
         return histories.computeIfAbsent(
                 table.name(), name -> new ReferenceHistory(Objects.requireNonNull(references.get(name), name)));
     }
@@ -213,6 +223,9 @@ final class RowOperators {
             case StreamJoinNode join -> Stream.concat(streamColumnNames(join.left()), streamColumnNames(join.right()));
             case ScanNode scan -> scan.table().columns().stream().map(Column::name);
             case FilterNode filter -> streamColumnNames(filter.input());
+            case LatestNode latest -> streamColumnNames(latest.input());
+            case ChangesNode changes ->
+                Stream.concat(changes.results().stream().map(NamedExpression::name), Stream.of(changes.changeTime().name(), changes.deleted().name()));
             case ProjectNode project -> project.columns().stream().map(NamedExpression::name);
             case LookupJoinNode join -> Stream.concat(streamColumnNames(join.input()), join.columnNames().stream());
             case TableJoinNode join ->

@@ -1,5 +1,7 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.plan.logical.ChangesNode;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -73,7 +75,8 @@ record SourceBranch(LogicalNode input, List<Expression> keys) {
                                                 .get(join.leftKeys().indexOf(key)))
                                         .toList(),
                                 branches);
-            case ScanNode _, LookupJoinNode _, TableJoinNode _, SessionAggregateNode _, GapFillNode _, TopNNode _ ->
+            case LatestNode latest -> latest.keys().containsAll(keys) && traceKeys(latest.input(), keys, branches);
+            case ScanNode _, LookupJoinNode _, TableJoinNode _, SessionAggregateNode _, GapFillNode _, TopNNode _, ChangesNode _ ->
                 false;
         };
     }
@@ -96,8 +99,7 @@ record SourceBranch(LogicalNode input, List<Expression> keys) {
                     WindowAggregateNode _,
                     SessionAggregateNode _,
                     GapFillNode _,
-                    TopNNode _,
-                    TableJoinNode _,
+                    TopNNode _, LatestNode _, ChangesNode _, TableJoinNode _,
                     UnionNode _,
                     StreamJoinNode _ -> false;
         };

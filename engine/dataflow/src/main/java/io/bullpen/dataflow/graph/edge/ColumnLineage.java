@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.graph.edge;
 
+import io.bullpen.plan.physical.LatestRows;
+import io.bullpen.plan.physical.ResultChanges;
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -23,17 +26,17 @@ import org.jspecify.annotations.Nullable;
  * @param partitionColumns the table's {@code 'partitioned-by'} column, under each name that it has as a group key
  * @param timeAlias the column that equals TIME; null after a window, whose rows have times of their own
  * @param table the stream whose records the rows' sequences identify, unless they are negative
+ * @param revised true if the rows have the weights of {@link LatestRows}
  */
 public record ColumnLineage(
         Set<ColumnReference> computedColumns,
         Set<Expression> partitionColumns,
         @Nullable ColumnReference timeAlias,
-        StreamTable table) {
-    public static ColumnLineage ofScan(StreamTable table) {
+        StreamTable table, boolean revised) { public static ColumnLineage ofScan(StreamTable table) {
         SourcePartitioning partitioning = table.partitioning();
         Set<Expression> partitionColumns =
                 partitioning == null ? Set.of() : Set.of(toReference(table, partitioning.columnIndex()));
-        return new ColumnLineage(Set.of(), partitionColumns, toReference(table, table.timeColumnIndex()), table);
+        return new ColumnLineage(Set.of(), partitionColumns, toReference(table, table.timeColumnIndex()), table, false);
     }
 
     public boolean canFail(Expression expression) {
@@ -62,8 +65,12 @@ public record ColumnLineage(
             case SessionGroups sessions -> computed.addAll(sessions.listStateParts());
             case FilledWindows filled -> computed.addAll(filled.listStateParts());
             case TopRows top -> {
-                return new ColumnLineage(Set.copyOf(top.columns()), partitionColumns, null, table);
+                return new ColumnLineage(Set.copyOf(top.columns()), partitionColumns, null, table, false); }
+            case LatestRows _ -> {
+                return new ColumnLineage(computedColumns, partitionColumns, null, table, true);
             }
+            case RunningGroups groups -> computed.addAll(groups.listStateParts());
+            case ResultChanges changes -> computed.addAll(changes.listStateParts());
             case PhysicalOperator.Combining combining -> {
                 combining
                         .inputColumns()
@@ -72,7 +79,7 @@ public record ColumnLineage(
                     computed.add(join.matched());
                     computed.addAll(join.columns());
                 }
-                return new ColumnLineage(computed, Set.of(), null, table);
+                return new ColumnLineage(computed, Set.of(), null, table, revised);
             }
             case PhysicalOperator.Scan _,
                     PhysicalOperator.RowWise _,
@@ -86,7 +93,7 @@ public record ColumnLineage(
         computed.addAll(computedColumns);
         renamed.addAll(partitionColumns);
         return new ColumnLineage(
-                computed, renamed, operator instanceof PhysicalOperator.Over ? timeAlias : null, table);
+                computed, renamed, operator instanceof PhysicalOperator.Over ? timeAlias : null, table, false);
     }
 
     private static ColumnReference toReference(StreamTable table, int columnIndex) {

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph.fragment;
 
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
@@ -66,7 +67,7 @@ final class ChannelFragments {
                 || operator instanceof PhysicalOperator.WindowMerge
                 || operator instanceof PhysicalOperator.RankFilter
                 || operator instanceof TopRows
-                || operator instanceof SessionGroups;
+                || operator instanceof SessionGroups || operator instanceof RunningGroups;
     }
 
     private String nameFragment(PhysicalNode first, List<String> channelIds) {

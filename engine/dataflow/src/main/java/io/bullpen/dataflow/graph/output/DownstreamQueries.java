@@ -32,7 +32,7 @@ public final class DownstreamQueries {
             PhysicalNode node, NodeOutput input, ExpressionScope scope, boolean canFail, OutputCollector outputs) {
         // Binding a row's position adds it to the exchanges upstream, so it is done only where an error can occur.
         return canFail
-                ? ErrorOutput.bindListener(scope, input.getLineage().table(), listErrorOutputs(node, outputs))
+                ? ErrorOutput.bindListener(scope, input.getLineage(), listErrorOutputs(node, outputs))
                 : (_, error) -> {
                     throw new IllegalStateException(
                             "node %s yielded %s, expected no error".formatted(node.id(), error));

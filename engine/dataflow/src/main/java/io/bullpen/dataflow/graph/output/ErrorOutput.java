@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.graph.output;
 
+import io.bullpen.dataflow.graph.edge.ColumnLineage;
+import java.util.HashMap;
+import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.catalog.Json;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
@@ -27,6 +30,13 @@ public final class ErrorOutput {
     private final boolean readsSeveralStreams;
     private final OutputBuffers buffers;
 
+    /** The errors that the rows which are being joined again had before, less those that have recurred. */
+    private final Map<RejoinError, Long> earlierCounts = new HashMap<>();
+
+    private long rejoinRound;
+
+    private record RejoinError(long rejoinId, EvaluationError error) {}
+
     ErrorOutput(StandingQuery query, OutputBuffers buffers) {
         this.query = query;
         readsSeveralStreams = query.plan().getStreams().size() > 1;
@@ -34,13 +44,21 @@ public final class ErrorOutput {
     }
 
     /** Returns a listener that reports a row of {@code input} to each of {@code outputs}. */
-    static RowErrorListener bindListener(InputBinder input, StreamTable table, List<ErrorOutput> outputs) {
+    static RowErrorListener bindListener(InputBinder input, ColumnLineage lineage, List<ErrorOutput> outputs) {
+        ColumnReader weights = lineage.revised() ? input.bind(LatestRows.WEIGHT) : null;
+        ColumnReader rejoinIds = lineage.revised() ? input.bind(LatestRows.REJOIN_ID) : null;
         ColumnReader times = input.bind(PhysicalOperator.TIME);
         ColumnReader sequences = input.bind(PhysicalOperator.SEQUENCE);
         return (row, error) -> {
             Position position =
                     new Position(times.read().getWords()[row], sequences.read().getWords()[row]);
-            outputs.forEach(output -> output.writeError(position, table, error));
+            long weight = weights == null ? 1 : weights.read().getWords()[row];
+            long rejoinId = rejoinIds == null ? 0 : rejoinIds.read().getWords()[row];
+            for (ErrorOutput output : outputs) {
+                if (rejoinId == 0 ? weight > 0 : output.isNewError(new RejoinError(rejoinId, error), weight)) {
+                    output.writeError(position, lineage.table(), error);
+                }
+            }
         };
     }
 
@@ -51,6 +69,15 @@ public final class ErrorOutput {
         var _ = body.readString();
         return String.valueOf(JSON.decodeValue(body.readBytes(body.readVarintAsInt()), Map.class)
                 .get("reason"));
+    }
+
+    /** Returns true if a row that is joined again is added with an error that its retraction has not had. */
+    private boolean isNewError(RejoinError error, long weight) {
+        if (error.rejoinId() >>> Integer.SIZE != rejoinRound) {
+            rejoinRound = error.rejoinId() >>> Integer.SIZE;
+            earlierCounts.clear();
+        }
+        return earlierCounts.merge(error, -weight, Long::sum) < 0;
     }
 
     private void writeError(Position position, StreamTable table, EvaluationError error) {

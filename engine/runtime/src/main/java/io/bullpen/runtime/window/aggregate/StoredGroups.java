@@ -72,6 +72,15 @@ public final class StoredGroups {
         return group;
     }
 
+    /** Discards the group of a key, whether or not it is loaded. */
+    public void removeGroup(int keyId) {
+        if (keyId < groupsByKey.length && groupsByKey[keyId] != AggregateTable.EMPTY_GROUP) {
+            aggregates.releaseGroups(new int[] {takeGroup(keyId)}, 1);
+        } else {
+            records.removeRecord(keyId);
+        }
+    }
+
     /** Is {@link #takeGroup}, but leaves the key an empty group. */
     public int replaceGroup(int keyId) {
         int group = groupsByKey[keyId];
