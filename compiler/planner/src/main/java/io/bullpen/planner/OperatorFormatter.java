@@ -1,11 +1,7 @@
 package io.bullpen.planner;
 
-import io.bullpen.plan.logical.ChangesNode;
-import io.bullpen.plan.physical.LatestRows;
-import io.bullpen.plan.physical.ResultChanges;
-import io.bullpen.plan.physical.RunningGroups;
-import io.bullpen.data.SqlType;
 import io.bullpen.data.KeyGroups;
+import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
@@ -17,12 +13,16 @@ import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.JoinRange;
 import io.bullpen.plan.logical.RequiredHistory;
 import io.bullpen.plan.physical.FilledWindows;
 import io.bullpen.plan.physical.KeySplit;
+import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.ResultChanges;
 import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.plan.physical.SessionGroups;
 import io.bullpen.plan.physical.SessionStarts;
 import io.bullpen.plan.physical.Slicing;
@@ -125,7 +125,10 @@ final class OperatorFormatter {
                         .formatted(
                                 formatDuration(latest.intervalNanos()),
                                 formatExpressions(latest.keys()),
-                                latest.time() == null ? "" : " time=" + formatExpression(latest.time()) + " horizon=" + formatDuration(latest.horizonNanos()),
+                                latest.time() == null
+                                        ? ""
+                                        : " time=" + formatExpression(latest.time()) + " horizon="
+                                                + formatDuration(latest.horizonNanos()),
                                 formatExpressions(List.copyOf(latest.columns())));
             case RunningGroups groups ->
                 "RunningGroups %severy=%s %s%s"
@@ -135,15 +138,24 @@ final class OperatorFormatter {
                                 formatAggregation(groups.groupKeys(), groups.calls()),
                                 groups.expiry() == null
                                         ? ""
-                                        : " freed=%s+%s".formatted(formatExpression(groups.keys().get(groups.expiry().keyIndex())), formatDuration(groups.expiry().delayNanos())));
+                                        : " freed=%s+%s"
+                                                .formatted(
+                                                        formatExpression(groups.keys()
+                                                                .get(groups.expiry()
+                                                                        .keyIndex())),
+                                                        formatDuration(
+                                                                groups.expiry().delayNanos())));
             case ResultChanges changes -> {
-                changes.values().forEach(value -> labelsByColumnName.put(value.name(), formatExpression(value.expression())));
+                changes.values()
+                        .forEach(value -> labelsByColumnName.put(value.name(), formatExpression(value.expression())));
                 labelsByColumnName.put(changes.changeTime().name(), ChangesNode.CHANGE_TIME_NAME);
                 labelsByColumnName.put(changes.deleted().name(), ChangesNode.DELETED_NAME);
                 List<Expression> having = Expressions.splitConjuncts(changes.condition()).stream()
-                        .filter(term -> !term.equals(RunningGroups.HAS_ROWS) && !term.equals(Literal.of(true, SqlType.BOOLEAN)))
+                        .filter(term ->
+                                !term.equals(RunningGroups.HAS_ROWS) && !term.equals(Literal.of(true, SqlType.BOOLEAN)))
                         .toList();
-                yield "ResultChanges keys=" + formatExpressions(changes.keys()) + (having.isEmpty() ? "" : " having=" + formatExpressions(having));
+                yield "ResultChanges keys=" + formatExpressions(changes.keys())
+                        + (having.isEmpty() ? "" : " having=" + formatExpressions(having));
             }
             case TopRows top -> {
                 labelBounds(top.windowStart(), top.windowEnd());

@@ -1,8 +1,5 @@
 package io.bullpen.planner.cost;
 
-import io.bullpen.plan.physical.LatestRows;
-import io.bullpen.plan.physical.ResultChanges;
-import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
@@ -14,10 +11,13 @@ import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.logical.JoinRange;
 import io.bullpen.plan.physical.FilledWindows;
+import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.ResultChanges;
 import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.plan.physical.SessionGroups;
 import io.bullpen.plan.physical.SessionStarts;
 import io.bullpen.plan.physical.TopRows;
@@ -219,15 +219,23 @@ public final class RowEstimator {
             }
             case TopRows top -> applyTopRows(top, input);
             case LatestRows latest -> {
-                RowEstimate changed = applyAggregation(new RowEstimate.Groups(latest.keys(), latest.intervalNanos(), latest.intervalNanos()), input, 1);
+                RowEstimate changed = applyAggregation(
+                        new RowEstimate.Groups(latest.keys(), latest.intervalNanos(), latest.intervalNanos()),
+                        input,
+                        1);
                 // Most changes retract one row and add another.
                 yield changed.selectRows(2, changed.sample());
             }
-            case RunningGroups groups -> applyAggregation(
-                    new RowEstimate.Groups(
-                            groups.revised() ? groups.keys() : Objects.requireNonNull(input.groups()).keys(), groups.intervalNanos(), groups.intervalNanos()),
-                    input,
-                    1);
+            case RunningGroups groups ->
+                applyAggregation(
+                        new RowEstimate.Groups(
+                                groups.revised()
+                                        ? groups.keys()
+                                        : Objects.requireNonNull(input.groups()).keys(),
+                                groups.intervalNanos(),
+                                groups.intervalNanos()),
+                        input,
+                        1);
             case PhysicalOperator.Join join -> applyJoin(input, estimateJoinRows(node, join));
             case PhysicalOperator.TableJoin _ -> applyJoin(input, input.rowsPerEvent());
             case PhysicalOperator.Scan _,
@@ -237,7 +245,9 @@ public final class RowEstimator {
                     PhysicalOperator.TileSort _,
                     PhysicalOperator.Over _,
                     PhysicalOperator.RowNumber _,
-                    SessionStarts _, ResultChanges _, PhysicalOperator.Output _ -> input;
+                    SessionStarts _,
+                    ResultChanges _,
+                    PhysicalOperator.Output _ -> input;
         };
     }
 

@@ -1,10 +1,10 @@
 package io.bullpen.planner.normalization;
 
-import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.TopRows;
 import java.util.ArrayList;
@@ -53,7 +53,13 @@ final class ColumnPruner {
 
     private Segment pruneStoredRows(Segment segment) {
         if (segment instanceof Segment.WholeKey(var input, String stateId, LatestRows latest, var provided)) {
-            return new Segment.WholeKey(input, stateId, latest.withColumns(latest.columns().stream().filter(readColumns::contains).toList()), provided);
+            return new Segment.WholeKey(
+                    input,
+                    stateId,
+                    latest.withColumns(latest.columns().stream()
+                            .filter(readColumns::contains)
+                            .toList()),
+                    provided);
         }
         return segment instanceof Segment.WholeKey(var input, String stateId, TopRows top, var provided)
                 ? new Segment.WholeKey(

@@ -1,15 +1,7 @@
 package io.bullpen.planner.normalization;
 
-import io.bullpen.plan.logical.ChangesNode;
-import io.bullpen.plan.physical.GroupExpiry;
-import io.bullpen.plan.logical.LatestNode;
-import io.bullpen.plan.physical.LatestRows;
-import java.util.OptionalLong;
-import io.bullpen.plan.physical.ResultChanges;
-import io.bullpen.plan.physical.RunningGroups;
-import io.bullpen.data.TypeKind;
-import io.bullpen.plan.expression.Window;
 import io.bullpen.data.SqlType;
+import io.bullpen.data.TypeKind;
 import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Call;
@@ -21,9 +13,12 @@ import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.SortKey;
+import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.InputRequirements;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LookupJoinNode;
 import io.bullpen.plan.logical.OverNode;
@@ -39,12 +34,16 @@ import io.bullpen.plan.logical.WindowAggregateNode;
 import io.bullpen.plan.logical.WindowStarts;
 import io.bullpen.plan.logical.WindowTopNNode;
 import io.bullpen.plan.physical.FilledWindows;
+import io.bullpen.plan.physical.GroupExpiry;
+import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.LookupJoin;
 import io.bullpen.plan.physical.PhysicalOperator.MergeOrder;
 import io.bullpen.plan.physical.PhysicalOperator.StartedCall;
 import io.bullpen.plan.physical.Placement;
+import io.bullpen.plan.physical.ResultChanges;
 import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.plan.physical.SessionGroups;
 import io.bullpen.plan.physical.SessionStarts;
 import io.bullpen.plan.physical.StandingQuery;
@@ -57,6 +56,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -136,8 +136,8 @@ public final class QueryNormalizer {
             case GapFillNode fill -> addGapFill(fill);
             case WindowTopNNode topN -> addTopN(topN);
             case RowTopNNode topN -> addRowTopN(topN);
-case LatestNode latest -> addLatest(latest);
-case ChangesNode changes -> addChanges(changes);
+            case LatestNode latest -> addLatest(latest);
+            case ChangesNode changes -> addChanges(changes);
             case UnionNode union ->
                 continueAfter(new UnionNormalizer(union.inputs().stream()
                                 .map(this::normalizeBranch)
@@ -387,7 +387,8 @@ case ChangesNode changes -> addChanges(changes);
                 aggregate.window(),
                 fill.windowCount(),
                 input.keys(),
-                Objects.requireNonNull(aggregate.bounds()).start(), aggregate.bounds().end(),
+                Objects.requireNonNull(aggregate.bounds()).start(),
+                aggregate.bounds().end(),
                 carried,
                 input.placement());
         segments.add(new Segment.WholeKey(input, deriveStateId(inputName), filled, provided));
@@ -467,46 +468,67 @@ case ChangesNode changes -> addChanges(changes);
         segments.add(new Segment.WholeKey(input, deriveStateId(inputName), rows, provided));
         eventTieBreakers = Stream.concat(
                         Stream.of(SortKey.ofAscending(LatestRows.EVENT_TIME)),
-                        eventTieBreakers.isEmpty() ? Stream.of(SortKey.ofAscending(PhysicalOperator.SEQUENCE)) : eventTieBreakers.stream())
+                        eventTieBreakers.isEmpty()
+                                ? Stream.of(SortKey.ofAscending(PhysicalOperator.SEQUENCE))
+                                : eventTieBreakers.stream())
                 .toList();
         resultKeys = List.of();
         scope = inputName;
     }
 
     private void addChanges(ChangesNode changes) {
-        List<AggregateCall> calls = changes.calls().stream().map(bindings::resolveCall).toList();
+        List<AggregateCall> calls =
+                changes.calls().stream().map(bindings::resolveCall).toList();
         boolean revised = changes.findLatest().isPresent();
-        List<SortKey> order = revised && calls.stream().anyMatch(AggregateCall::dependsOnOrder) ? eventTieBreakers : List.of();
+        List<SortKey> order =
+                revised && calls.stream().anyMatch(AggregateCall::dependsOnOrder) ? eventTieBreakers : List.of();
         order.forEach(key -> pruner.markRead(key.expression()));
         List<Expression> logicalKeys = changes.getInputRequirements().getFirst().groupKeys();
         List<Expression> resolvedKeys = bindings.resolveExpressions(logicalKeys);
-        Segment.Input input = revised ? finishInput(logicalKeys, listArguments(calls), List.of()) : finishInput(changes, listArguments(calls));
+        Segment.Input input = revised
+                ? finishInput(logicalKeys, listArguments(calls), List.of())
+                : finishInput(changes, listArguments(calls));
         boolean twoPhase = segments.isEmpty() ? query.strategy() == Strategy.TWO_PHASE : input.order() == null;
         distinguishInput(input.pipeline().findJoinsReadBy(listArguments(calls)));
         GroupExpiry expiry = findExpiry(changes, resolvedKeys, input.keys());
         inputName = Digest.createName(
-                "running", inputName, changes.intervalNanos(), query.startNanos(), expiry == null ? List.of() : List.of(expiry.keyIndex(), expiry.delayNanos()));
+                "running",
+                inputName,
+                changes.intervalNanos(),
+                query.startNanos(),
+                expiry == null ? List.of() : List.of(expiry.keyIndex(), expiry.delayNanos()));
         GroupKeys keys = GroupKeys.of(input.keys(), scope);
         bindGroupKeys(changes.keys(), keys);
         List<AggregateCall> namedCalls = bindGroupCalls(calls);
         Routing placement = keys.translateRouting(input.placement());
         if (!revised) {
             var panes = new Window(Window.Kind.TUMBLE, changes.intervalNanos(), changes.intervalNanos(), 0);
-            segments.add(new Segment.Aggregate(input, deriveStateId(inputName), panes, keys, null, namedCalls, twoPhase));
-            input = new Segment.Input(RowPipeline.EMPTY, keys.listColumns(), placement, new MergeOrder(keys.listColumns(), List.of()));
+            segments.add(
+                    new Segment.Aggregate(input, deriveStateId(inputName), panes, keys, null, namedCalls, twoPhase));
+            input = new Segment.Input(
+                    RowPipeline.EMPTY, keys.listColumns(), placement, new MergeOrder(keys.listColumns(), List.of()));
         }
         var groups = new RunningGroups(
-                changes.intervalNanos(), (revised ? keys : keys.computeFrom(keys)).keys(), namedCalls, revised, order, expiry, input.placement());
+                changes.intervalNanos(),
+                (revised ? keys : keys.computeFrom(keys)).keys(),
+                namedCalls,
+                revised,
+                order,
+                expiry,
+                input.placement());
         segments.add(new Segment.WholeKey(input, deriveStateId(inputName), groups, provided));
         addResultChanges(changes, new Segment.Input(pipeline, keys.listColumns(), placement, null), expiry);
     }
 
     /** {@code resolvedKeys} correspond to the keys of {@code changes}, and {@code stateKeys} are those of its operators. */
-    private static @Nullable GroupExpiry findExpiry(ChangesNode changes, List<Expression> resolvedKeys, List<Expression> stateKeys) {
+    private static @Nullable GroupExpiry findExpiry(
+            ChangesNode changes, List<Expression> resolvedKeys, List<Expression> stateKeys) {
         for (int index = 0; index < resolvedKeys.size(); index++) {
-            OptionalLong ageNanos = RequiredHistory.boundKeyAge(changes.keys().get(index).expression(), changes.input());
+            OptionalLong ageNanos =
+                    RequiredHistory.boundKeyAge(changes.keys().get(index).expression(), changes.input());
             if (ageNanos.isPresent() && stateKeys.contains(resolvedKeys.get(index))) {
-                return new GroupExpiry(stateKeys.indexOf(resolvedKeys.get(index)), ageNanos.getAsLong() + changes.intervalNanos());
+                return new GroupExpiry(
+                        stateKeys.indexOf(resolvedKeys.get(index)), ageNanos.getAsLong() + changes.intervalNanos());
             }
         }
         return null;
@@ -515,23 +537,32 @@ case ChangesNode changes -> addChanges(changes);
     private void addResultChanges(ChangesNode changes, Segment.Input input, @Nullable GroupExpiry expiry) {
         Expression having = bindings.resolveExpression(changes.condition());
         // An aggregation without keys has a result even over no rows.
-        Expression condition = changes.keys().isEmpty() ? having : Expressions.combineConjuncts(List.of(RunningGroups.HAS_ROWS, having));
-        List<Expression> results = bindings.resolveExpressions(changes.results().stream().map(NamedExpression::expression).toList());
-        List<Boolean> areKeys = changes.results().stream().map(result -> ChangesNode.isKey(changes.keys(), result.expression())).toList();
-        inputName = Digest.createName("changes", inputName, pipeline.listOperators(), condition, results, areKeys, resultKeys);
+        Expression condition = changes.keys().isEmpty()
+                ? having
+                : Expressions.combineConjuncts(List.of(RunningGroups.HAS_ROWS, having));
+        List<Expression> results = bindings.resolveExpressions(
+                changes.results().stream().map(NamedExpression::expression).toList());
+        List<Boolean> areKeys = changes.results().stream()
+                .map(result -> ChangesNode.isKey(changes.keys(), result.expression()))
+                .toList();
+        inputName = Digest.createName(
+                "changes", inputName, pipeline.listOperators(), condition, results, areKeys, resultKeys);
         List<NamedExpression> values = new ArrayList<>();
         for (int index = 0; index < results.size(); index++) {
             var value = new NamedExpression(Digest.createName("result", inputName, index), results.get(index));
             if (!areKeys.get(index)) {
                 values.add(value);
             }
-            bindings.bindColumn(changes.results().get(index).name(), areKeys.get(index) ? value.expression() : value.toReference());
+            bindings.bindColumn(
+                    changes.results().get(index).name(), areKeys.get(index) ? value.expression() : value.toReference());
         }
         var operator = new ResultChanges(
                 input.keys(),
                 condition,
                 values,
-                Stream.concat(resultKeys.stream(), results.stream()).filter(value -> value.type().kind() == TypeKind.VARCHAR).toList(),
+                Stream.concat(resultKeys.stream(), results.stream())
+                        .filter(value -> value.type().kind() == TypeKind.VARCHAR)
+                        .toList(),
                 bindColumn(changes.changeTime(), ChangesNode.CHANGE_TIME_NAME),
                 bindColumn(changes.deleted(), ChangesNode.DELETED_NAME),
                 expiry,
@@ -582,7 +613,8 @@ case ChangesNode changes -> addChanges(changes);
                 needsMerge ? Stream.concat(sortKeys, eventTieBreakers.stream()).toList() : null);
     }
 
-    private Segment.Input finishInput(List<Expression> logicalKeys, List<Expression> arguments, @Nullable List<SortKey> tieBreakers) {
+    private Segment.Input finishInput(
+            List<Expression> logicalKeys, List<Expression> arguments, @Nullable List<SortKey> tieBreakers) {
         return finishInput(logicalKeys, arguments, tieBreakers, /* defersKeyPredicates= */ true);
     }
 
@@ -593,14 +625,19 @@ case ChangesNode changes -> addChanges(changes);
      * @param tieBreakers null if the operator requires no order
      */
     private Segment.Input finishInput(
-            List<Expression> logicalKeys, List<Expression> arguments, @Nullable List<SortKey> tieBreakers, boolean defersKeyPredicates) { List<Expression> resolvedKeys = bindings.resolveExpressions(logicalKeys);
+            List<Expression> logicalKeys,
+            List<Expression> arguments,
+            @Nullable List<SortKey> tieBreakers,
+            boolean defersKeyPredicates) {
+        List<Expression> resolvedKeys = bindings.resolveExpressions(logicalKeys);
         resultKeys = replaceConstantKeys(resolvedKeys);
         addErrorFilter(resolvedKeys, arguments);
         List<Expression> keys = Digest.sortCanonically(
                 resultKeys.stream().filter(key -> !(key instanceof Literal)).toList());
         // The purpose of SINGLE is a selective query, so it filters before it moves rows.
         // Without keys, the operator may be the output, which no constant predicate can follow.
-        RowPipeline.Split split = query.strategy() == Strategy.SINGLE || keys.isEmpty() || !defersKeyPredicates ? new RowPipeline.Split(pipeline, RowPipeline.EMPTY)
+        RowPipeline.Split split = query.strategy() == Strategy.SINGLE || keys.isEmpty() || !defersKeyPredicates
+                ? new RowPipeline.Split(pipeline, RowPipeline.EMPTY)
                 : pipeline.splitKeyPredicates(keys);
         String rowsName = Digest.createName("rows", inputName, split.before().listOperators());
         Routing placement = choosePlacement(keys, rowsName);

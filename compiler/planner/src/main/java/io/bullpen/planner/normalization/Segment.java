@@ -51,7 +51,8 @@ public sealed interface Segment {
             String stateId,
             Window window,
             GroupKeys keys,
-            @Nullable WindowBounds bounds, List<AggregateCall> calls,
+            @Nullable WindowBounds bounds,
+            List<AggregateCall> calls,
             boolean twoPhase)
             implements Segment {}
 

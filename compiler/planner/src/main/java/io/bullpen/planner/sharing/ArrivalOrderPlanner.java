@@ -1,12 +1,12 @@
 package io.bullpen.planner.sharing;
 
-import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.PaneAggregate;
 import io.bullpen.plan.physical.PhysicalOperator.WindowMerge;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.planner.normalization.GroupKeys;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,7 +69,7 @@ final class ArrivalOrderPlanner {
         return getConsumers(node).stream().allMatch(consumer -> switch (consumer.operator()) {
             case WindowMerge merge -> !dependsOnOrder(merge.calls()) || inOrder;
             case PaneAggregate coarser -> !dependsOnOrder(coarser.calls());
-case RunningGroups groups -> !dependsOnOrder(groups.calls());
+            case RunningGroups groups -> !dependsOnOrder(groups.calls());
             case PhysicalOperator.Exchange _ -> mergesInOrder(consumer, false);
             case PhysicalOperator.Scan _,
                     PhysicalOperator.Combining _,

@@ -1,10 +1,10 @@
 package io.bullpen.planner.sharing;
 
-import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Filter;
@@ -138,7 +138,8 @@ public final class DemandPushdown {
                             call -> aggregateColumns.add(call.call().aggregate().toReference()));
         } else if (operator instanceof PhysicalOperator.WindowMerge merge) {
             merge.calls().forEach(call -> aggregateColumns.add(call.toReference()));
-        } else if (operator instanceof PhysicalOperator.WholeKey keyed && !(keyed instanceof TopRows || keyed instanceof LatestRows)) {
+        } else if (operator instanceof PhysicalOperator.WholeKey keyed
+                && !(keyed instanceof TopRows || keyed instanceof LatestRows)) {
             aggregateColumns.addAll(keyed.listStateParts());
         } else if (operator instanceof PhysicalOperator.Combining combining) {
             combining.inputColumns().stream()
@@ -186,7 +187,7 @@ public final class DemandPushdown {
                 output.retainColumns(column -> !RowPipeline.listColumns(join).contains(column));
             case PhysicalOperator.Over over -> output.retainColumns(over.keys()::contains);
             case LatestRows latest when latest.time() != null -> Domain.ALL;
-case PhysicalOperator.WholeKey keyed -> output.retainColumns(keyed.keys()::contains);
+            case PhysicalOperator.WholeKey keyed -> output.retainColumns(keyed.keys()::contains);
             case PhysicalOperator.RankFilter filter -> output.retainColumns(filter.keys()::contains);
             case PhysicalOperator.RowNumber rowNumber -> output.retainColumns(rowNumber.keys()::contains);
             case PhysicalOperator.PaneAggregate pane ->

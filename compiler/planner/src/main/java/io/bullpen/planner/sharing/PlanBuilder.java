@@ -1,7 +1,5 @@
 package io.bullpen.planner.sharing;
 
-import io.bullpen.plan.physical.ResultChanges;
-import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.RankFunction;
@@ -13,6 +11,8 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Exchange;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.plan.physical.ResultChanges;
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.plan.physical.Slicing;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.physical.Strategy;
@@ -182,7 +182,8 @@ public final class PlanBuilder {
             }
             case FilledWindows _, ResultChanges _ -> source.addPipeline(input.pipeline());
             // The routing also returns the partial aggregates of split keys to their owners.
-            case RunningGroups groups when !groups.revised() -> source.addExchange(new Exchange(input.placement(), input.order()));
+            case RunningGroups groups
+            when !groups.revised() -> source.addExchange(new Exchange(input.placement(), input.order()));
             default -> source.addRoutedPipeline(input.pipeline(), input);
         };
     }

@@ -38,7 +38,7 @@ final class WindowPlanner {
 
     private final Map<String, SharedMerge> mergesByStateId = new HashMap<>();
     private final Map<String, Partials> partialsByStateId = new HashMap<>();
-private final Map<String, SharedPane> panesById = new HashMap<>();
+    private final Map<String, SharedPane> panesById = new HashMap<>();
 
     /** The panes from which other aggregations may be derived, by their keys and then by the rows that they cover. */
     private final Map<GroupKeys, Map<Rows, SharedPane>> reusablePanes = new LinkedHashMap<>();
@@ -85,7 +85,8 @@ private final Map<String, SharedPane> panesById = new HashMap<>();
         Supplier<PhysicalOperator> operator = () -> new PhysicalOperator.WindowMerge(
                 segment.window(),
                 keys.computeFrom(keys).keys(),
-                bounds.start(), bounds.end(),
+                bounds.start(),
+                bounds.end(),
                 List.copyOf(calls.values()),
                 placement);
         var provided = new StreamProperties(placement, null);

@@ -28,6 +28,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,8 @@ final class BindingContext {
 
     private final @Nullable Instant statementTime;
     private @Nullable SqlSelect changingSelect;
-private int generatedNameCount;
+    private boolean allowsChangingDefinition;
+    private int generatedNameCount;
     private int scanCount;
 
     BindingContext(DefinitionExpander expander, @Nullable Instant statementTime) {
@@ -74,16 +76,43 @@ private int generatedNameCount;
     /** Returns true if {@code relation} can become stored rows, which allow SQL that a standing query or a view cannot have. */
     boolean canStoreRows(Relation relation) {
         return statementTime != null
-                && !expander.isExpanding() && changingSelect == null
+                && !expander.isExpanding()
+                && changingSelect == null
                 && (relation.window() == null || relation.window().grouped());
     }
 
-    /** Names the SELECT to which the statement's EMIT CHANGES belongs. */
-    void setChangingSelect(SqlSelect select) {
-        changingSelect = select;
+    /** Parses a query that may have EMIT CHANGES, and notes the SELECT to which that belongs. */
+    SqlNode parseOutermostQuery(QuerySyntax syntax) {
+        SqlNode query = syntax.parseOutermostQuery();
+        EmitClause clause = syntax.getEmitClause();
+        if (clause != null) {
+            SqlNode body = query instanceof SqlOrderBy ordered ? ordered.query : query;
+            if (!((body instanceof SqlWith with ? with.body : body) instanceof SqlSelect select)) {
+                throw clause.createUnsupportedError(
+                        "EMIT CHANGES needs one SELECT with GROUP BY; move the rest of the query to a subquery");
+            }
+            changingSelect = select;
+        }
+        return query;
     }
 
-    @Nullable EmitClause findEmitClause(SqlSelect select) {
+    /** Returns false for a SELECT that runs once and has no EMIT CHANGES, because it could store the rows of LATEST. */
+    boolean allowsRevisedRows() {
+        return statementTime == null || changingSelect != null || allowsChangingDefinition;
+    }
+
+    /** Is for a statement that only stands for one definition. */
+    void allowChangingDefinition() {
+        allowsChangingDefinition = true;
+    }
+
+    /** Parses the text of a view or a standing query that another query reads. */
+    SqlNode parseDefinition(QuerySyntax syntax) {
+        return allowsChangingDefinition && expander.getDepth() == 1 ? parseOutermostQuery(syntax) : syntax.parseQuery();
+    }
+
+    @Nullable
+    EmitClause findEmitClause(SqlSelect select) {
         return select.equals(changingSelect) ? expander.getSyntax().getEmitClause() : null;
     }
 

@@ -44,6 +44,11 @@ final class DefinitionExpander {
         return syntax;
     }
 
+    /** Returns the number of definitions that are being expanded. */
+    int getDepth() {
+        return activeNames.size();
+    }
+
     boolean isExpanding() {
         return !activeNames.isEmpty();
     }

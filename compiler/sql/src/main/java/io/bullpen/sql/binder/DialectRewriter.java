@@ -1,6 +1,5 @@
 package io.bullpen.sql.binder;
 
-import org.jspecify.annotations.Nullable;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.sql.SqlScript;
@@ -16,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites a query into the standard SQL that Calcite parses, with one token per line, so that a line number in
@@ -109,7 +109,8 @@ final class DialectRewriter {
     }
 
     /** Returns the clause that {@link #normalizeTokens} has removed, if any. */
-    @Nullable EmitClause getEmitClause() {
+    @Nullable
+    EmitClause getEmitClause() {
         return emitClause;
     }
 

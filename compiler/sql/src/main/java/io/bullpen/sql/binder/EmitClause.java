@@ -1,14 +1,15 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.sql.lexer.Intervals;
-import io.bullpen.plan.expression.Literal;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
-import java.util.stream.Stream;
+import io.bullpen.plan.expression.Literal;
+import io.bullpen.sql.lexer.Intervals;
 import io.bullpen.sql.lexer.Timestamps;
 import io.bullpen.sql.lexer.Token;
 import io.bullpen.sql.lexer.TokenCursor;
+import java.util.stream.Stream;
+
 /** {@code EMIT CHANGES EVERY interval}, which begins at {@code token}. */
 record EmitClause(Token token, long intervalNanos) {
     static final String OUTERMOST_MESSAGE =
@@ -18,7 +19,11 @@ record EmitClause(Token token, long intervalNanos) {
 
     /** Reads the clause from after its first word, {@code token}. */
     static EmitClause readFrom(TokenCursor cursor, Token token) {
-        cursor.expectTokens("changes", "every", "interval");
+        if (!cursor.tryConsume("changes", "every", "interval")) {
+            throw token.createError(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "EMIT CHANGES needs an interval; after a GROUP BY without a window, add EVERY INTERVAL '1' SECOND, and otherwise remove the clause");
+        }
         Token literal = cursor.peekToken();
         long nanos = Intervals.readInterval(cursor);
         try {
@@ -26,7 +31,8 @@ record EmitClause(Token token, long intervalNanos) {
         } catch (QueryException error) {
             throw literal.createError(error.getState(), String.valueOf(error.getMessage()));
         }
-        if (!cursor.isAtEnd() && Stream.of("order", "limit", "offset", "fetch").noneMatch(cursor.peekToken()::matches)) {
+        if (!cursor.isAtEnd()
+                && Stream.of("order", "limit", "offset", "fetch").noneMatch(cursor.peekToken()::matches)) {
             throw token.createError(SqlState.FEATURE_NOT_SUPPORTED, OUTERMOST_MESSAGE);
         }
         return new EmitClause(token, nanos);

@@ -1,8 +1,5 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.plan.logical.ChangesNode;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -16,6 +13,7 @@ import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.ProjectNode;
@@ -28,6 +26,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -36,6 +35,7 @@ import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the keys and aggregates of one SELECT, and rewrites its expressions over their results. */
 final class Grouping {
@@ -57,7 +57,7 @@ final class Grouping {
     private final Map<AggregateCall, AggregateCall> calls = new LinkedHashMap<>();
 
     private final boolean hasWindow;
-private final int fillCount;
+    private final int fillCount;
     private final GroupingSets sets;
     private Expression setIndex = Literals.ofInt(0);
 
@@ -70,7 +70,12 @@ private final int fillCount;
     }
 
     /** With an {@code emitClause}, the groups have no window, and {@link #buildChanges} follows. */
-    Grouping(BindingContext context, Relation input, SqlNode clause, GroupingSets sets, @Nullable EmitClause emitClause) {
+    Grouping(
+            BindingContext context,
+            Relation input,
+            SqlNode clause,
+            GroupingSets sets,
+            @Nullable EmitClause emitClause) {
         hasWindow = !input.isStored() && emitClause == null;
         List<Expression> terms = sets.listTerms();
         this.sets = sets;
@@ -78,7 +83,8 @@ private final int fillCount;
         this.input = input;
         inputBinder = new ExpressionBinder(context, input.scope());
         inputColumns = input.scope().collectColumns();
-        window = !hasWindow ? createWindowColumns(BoundedQuery.WINDOW_OF_STORED_ROWS, SqlType.ofTimestamp(0))
+        window = !hasWindow
+                ? createWindowColumns(BoundedQuery.WINDOW_OF_STORED_ROWS, SqlType.ofTimestamp(0))
                 : bindWindow(clause, terms);
         WindowColumns ungrouped = input.window();
         fillCount = ungrouped == null ? 0 : ungrouped.fillCount();
@@ -277,10 +283,12 @@ private final int fillCount;
         List<NameScope.Field> fields = new ArrayList<>();
         for (NameScope.Field field : result.fields()) {
             if (List.of(ChangesNode.CHANGE_TIME_NAME, ChangesNode.DELETED_NAME).contains(field.name())) {
-                throw clause.createUnsupportedError("EMIT CHANGES adds the column \"%s\"; rename the selected one".formatted(field.name()));
+                throw clause.createUnsupportedError(
+                        "EMIT CHANGES adds the column \"%s\"; rename the selected one".formatted(field.name()));
             }
             Expression value = field.expression();
-            ColumnReference column = context.createColumn("result", value.type(), !ChangesNode.isKey(keys, value) || context.isNullable(value));
+            ColumnReference column = context.createColumn(
+                    "result", value.type(), !ChangesNode.isKey(keys, value) || context.isNullable(value));
             results.add(new NamedExpression(column.name(), value));
             fields.add(new NameScope.Field("", field.name(), column));
         }

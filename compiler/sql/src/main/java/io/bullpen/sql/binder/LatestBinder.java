@@ -1,17 +1,18 @@
 package io.bullpen.sql.binder;
 
-import io.bullpen.plan.logical.ChangesNode;
-import io.bullpen.plan.expression.Expression;
-import java.util.function.Function;
-import io.bullpen.plan.logical.LatestNode;
-import java.util.List;
-import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.data.QueryException;
+import io.bullpen.data.SqlState;
+import io.bullpen.data.TypeKind;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.logical.ChangesNode;
+import io.bullpen.plan.logical.LatestNode;
+import io.bullpen.plan.logical.LogicalPlan;
+import java.util.List;
+import java.util.function.Function;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
-import io.bullpen.data.SqlState;
-import io.bullpen.data.TypeKind;
+
 /** Binds {@code LATEST(TABLE t, DESCRIPTOR(keys) [, DESCRIPTOR(time), horizon])}. */
 final class LatestBinder {
     static final String FUNCTION = "LATEST";
@@ -25,8 +26,9 @@ final class LatestBinder {
         }
         Relation source = sourceBinder.apply(SqlNodes.unwrapCall(call.operand(0), SqlKind.EXPLICIT_TABLE));
         WindowTableBinder.requireGrouped(context, call, source);
-        if (source.isStored()) {
-            throw context.createUnsupportedError(call, "LATEST needs a stream; use DISTINCT ON for stored rows");
+        if (source.isStored() || !context.allowsRevisedRows()) {
+            throw context.createUnsupportedError(
+                    call, "LATEST needs a stream and EMIT CHANGES; use DISTINCT ON for stored rows or a bounded range");
         }
         List<Expression> keys = bindDescriptor(context, call, 1, source);
         Expression time = null;
@@ -35,19 +37,25 @@ final class LatestBinder {
             List<Expression> times = bindDescriptor(context, call, 2, source);
             if (times.size() != 1 || times.getFirst().type().kind() != TypeKind.TIMESTAMP) {
                 throw context.createError(
-                        call.operand(2), SqlState.DATATYPE_MISMATCH, "the second DESCRIPTOR of LATEST must name one TIMESTAMP column");
+                        call.operand(2),
+                        SqlState.DATATYPE_MISMATCH,
+                        "the second DESCRIPTOR of LATEST must name one TIMESTAMP column");
             }
             time = times.getFirst();
             horizonNanos = new ExpressionBinder(context, NameScope.EMPTY)
-                    .bindExpression(call.<SqlNode>operand(3), interval -> WindowTableBinder.requireLength(interval, "the horizon of LATEST", 1));
+                    .bindExpression(
+                            call.<SqlNode>operand(3),
+                            interval -> WindowTableBinder.requireLength(interval, "the horizon of LATEST", 1));
         }
         return source.withWindow(null)
-                .withNode(new LatestNode(source.node(), keys, List.copyOf(source.scope().collectColumns()), time, horizonNanos));
+                .withNode(new LatestNode(
+                        source.node(), keys, List.copyOf(source.scope().collectColumns()), time, horizonNanos));
     }
 
     /** Refuses a {@code plan} in which the rows of LATEST reach anything but an aggregation with EMIT CHANGES. */
     static LogicalPlan requireAggregated(BindingContext context, SqlNode query, LogicalPlan plan) {
-        long allowedCount = ChangesNode.findIn(plan).flatMap(ChangesNode::findLatest).stream().count();
+        long allowedCount = ChangesNode.findIn(plan).flatMap(ChangesNode::findLatest).stream()
+                .count();
         if (plan.listNodes(LatestNode.class).size() > allowedCount) {
             throw context.createUnsupportedError(
                     query,
@@ -57,7 +65,8 @@ final class LatestBinder {
         return plan;
     }
 
-    private static List<Expression> bindDescriptor(BindingContext context, SqlCall call, int operandIndex, Relation source) {
+    private static List<Expression> bindDescriptor(
+            BindingContext context, SqlCall call, int operandIndex, Relation source) {
         if (!(call.operand(operandIndex) instanceof SqlCall descriptor
                 && SqlNodes.getFunctionName(descriptor).equals("DESCRIPTOR")
                 && descriptor.operandCount() > 0)) {

@@ -1,8 +1,5 @@
 package io.bullpen.sql.binder;
 
-import org.apache.calcite.sql.SqlOrderBy;
-import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlWith;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;
@@ -42,7 +39,7 @@ final class QueryBinder {
     }
 
     LogicalPlan bindStandingQuery(Collection<? extends Table> tables) {
-        SqlNode query = parseOutermostQuery();
+        SqlNode query = context.parseOutermostQuery(syntax);
         Relation relation = bindRelation(query, tables);
         if (relation.eventTime() == null) {
             throw context.createUnsupportedError(
@@ -55,11 +52,19 @@ final class QueryBinder {
         return bindRelation(syntax.parseQuery(), tables).buildPlan(context);
     }
 
+    /** Binds {@code SELECT * FROM name} to the plan of that view or standing query, even if no other query could read it. */
+    LogicalPlan bindDefinition(Collection<? extends Table> tables) {
+        context.allowChangingDefinition();
+        return bindView(tables);
+    }
+
     BoundedQuery bindBoundedQuery(Collection<? extends Table> tables) {
         return context.getComputedTables()
                 .resolveStatement(SortedQueries.bindQuery(
-                        context, parseOutermostQuery(),
- query -> LatestBinder.requireAggregated(context, query, bindRelation(query, tables).buildPlan(context))));
+                        context,
+                        context.parseOutermostQuery(syntax),
+                        query -> LatestBinder.requireAggregated(
+                                context, query, bindRelation(query, tables).buildPlan(context))));
     }
 
     Expression bindExpression(String table, List<Column> columns, UnaryOperator<Expression> converter) {
@@ -77,19 +82,6 @@ final class QueryBinder {
         NameScope scope = NameScope.declareColumns(context, table, columns.subList(0, count))
                 .appendFields(excluded);
         return new ExpressionBinder(context, scope).bindExpression(syntax.parseExpression(), converter);
-    }
-
-    private SqlNode parseOutermostQuery() {
-        SqlNode query = syntax.parseOutermostQuery();
-        EmitClause clause = syntax.getEmitClause();
-        if (clause != null) {
-            SqlNode body = query instanceof SqlOrderBy ordered ? ordered.query : query;
-            if (!((body instanceof SqlWith with ? with.body : body) instanceof SqlSelect select)) {
-                throw clause.createUnsupportedError("EMIT CHANGES needs one SELECT with GROUP BY; move the rest of the query to a subquery");
-            }
-            context.setChangingSelect(select);
-        }
-        return query;
     }
 
     private Relation bindRelation(SqlNode query, Collection<? extends Table> tables) {

@@ -24,14 +24,14 @@ final class QuerySyntax {
 
     private final TokenCursor cursor;
     private final String normalizedText;
-private final @Nullable EmitClause emitClause;
+    private final @Nullable EmitClause emitClause;
     private final List<Token> tokensByLine = new ArrayList<>();
 
     QuerySyntax(SqlText text) {
         cursor = new TokenCursor(text.text(), text.offset());
         StringJoiner joiner = new StringJoiner("\n");
         var rewriter = new DialectRewriter(cursor);
-for (DialectRewriter.Line line : rewriter.normalizeTokens()) {
+        for (DialectRewriter.Line line : rewriter.normalizeTokens()) {
             joiner.add(line.text());
             line.text().lines().forEach(_ -> tokensByLine.add(line.token()));
         }
@@ -39,10 +39,11 @@ for (DialectRewriter.Line line : rewriter.normalizeTokens()) {
             throw cursor.createSyntaxError("a query or an expression");
         }
         normalizedText = joiner.toString();
-emitClause = rewriter.getEmitClause();
+        emitClause = rewriter.getEmitClause();
     }
 
-    @Nullable EmitClause getEmitClause() {
+    @Nullable
+    EmitClause getEmitClause() {
         return emitClause;
     }
 
@@ -61,7 +62,7 @@ emitClause = rewriter.getEmitClause();
     }
 
     SqlNode parseExpression() {
-refuseEmitClause();
+        refuseEmitClause();
         try {
             return SqlParser.create(normalizedText, CONFIG).parseExpression();
         } catch (SqlParseException exception) {

@@ -63,10 +63,19 @@ public final class QueryTranslator {
     public static Set<String> listInputs(
             String view, Collection<? extends Table> tables, Map<String, Definition> definitions) {
         Set<String> names = new TreeSet<>();
-        SqlText use = SqlText.of("SELECT * FROM " + SqlScript.quoteIdentifier(view));
-        var _ = new QueryBinder(use, definitions, null, new DefinitionExpander.RelationCheck(1, names::add))
-                .bindView(tables);
+        var _ = new QueryBinder(formatUse(view), definitions, null, new DefinitionExpander.RelationCheck(1, names::add))
+                .bindDefinition(tables);
         return names;
+    }
+
+    /** Returns the plan that the view or standing query called {@code view} has now. */
+    public static LogicalPlan translateDefinition(
+            String view, Collection<? extends Table> tables, Map<String, Definition> definitions) {
+        return new QueryBinder(formatUse(view), definitions, Instant.EPOCH).bindDefinition(tables);
+    }
+
+    private static SqlText formatUse(String view) {
+        return SqlText.of("SELECT * FROM " + SqlScript.quoteIdentifier(view));
     }
 
     /** Translates a SELECT that runs once, which may read stored rows, call NOW() and have ORDER BY and LIMIT. */

@@ -89,7 +89,9 @@ final class RelationBinder {
                 Relation relation = bindRelation(call.operand(0), depth + 1);
                 yield relation.withScope(applyAlias(relation.scope(), call));
             }
-            case SqlCall call when call.getKind() == SqlKind.COLLECTION_TABLE && SqlNodes.getFunctionName(call.operand(0)).equals(LatestBinder.FUNCTION) ->
+            case SqlCall call
+            when call.getKind() == SqlKind.COLLECTION_TABLE
+                    && SqlNodes.getFunctionName(call.operand(0)).equals(LatestBinder.FUNCTION) ->
                 LatestBinder.bindLatest(context, call.operand(0), source -> bindRelation(source, depth + 1));
             case SqlCall call
             when call.getKind() == SqlKind.COLLECTION_TABLE ->
@@ -122,7 +124,11 @@ final class RelationBinder {
         Relation joined = TableSubqueries.joinTables(
                 context, select.getWhere(), joinSubqueries(select.getWhere(), input, depth), this::findTableColumns);
         EmitClause clause = context.findEmitClause(select);
-        return context.locateErrors(select, () -> clause == null ? new SelectBinder(context, select, joined).bindSelect() : new SelectBinder(context, select, joined, clause).bindChanges(clause));
+        return context.locateErrors(
+                select,
+                () -> clause == null
+                        ? new SelectBinder(context, select, joined).bindSelect()
+                        : new SelectBinder(context, select, joined, clause).bindChanges(clause));
     }
 
     /** Makes the value of each scalar subquery in {@code where} a column of {@code input}. A subquery cannot name the outer columns. */
@@ -213,14 +219,15 @@ final class RelationBinder {
     private Relation bindViewText(Definition.View view, QuerySyntax syntax, int depth) {
         RelationBinder ownBinder = new RelationBinder(context, tables, view.columnCounts(), null);
         if (view.hasFixedColumns() || !hidesColumns()) {
-            return ownBinder.bindRelation(syntax.parseQuery(), depth);
+            return ownBinder.bindRelation(context.parseDefinition(syntax), depth);
         }
         Map<String, Integer> visibleCounts = new HashMap<>(columnCounts);
         view.columnCounts().forEach((stream, count) -> visibleCounts.merge(stream, count, Math::min));
         try {
-            return new RelationBinder(context, tables, visibleCounts, null).bindRelation(syntax.parseQuery(), depth);
+            return new RelationBinder(context, tables, visibleCounts, null)
+                    .bindRelation(context.parseDefinition(syntax), depth);
         } catch (QueryException _) {
-            return ownBinder.bindRelation(syntax.parseQuery(), depth);
+            return ownBinder.bindRelation(context.parseDefinition(syntax), depth);
         }
     }
 

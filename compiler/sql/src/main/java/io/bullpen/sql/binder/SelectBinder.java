@@ -69,36 +69,47 @@ final class SelectBinder {
         distinctOn = context.resolveDistinctOn(select, List.of());
         SqlNodeList groupBy = Objects.requireNonNullElse(select.getGroup(), SqlNodeList.EMPTY);
         if (from.isStored()) {
-            throw clause.createUnsupportedError("EMIT CHANGES needs a stream; name a table with a WATERMARK first in FROM");
+            throw clause.createUnsupportedError(
+                    "EMIT CHANGES needs a stream; name a table with a WATERMARK first in FROM");
         }
         if (from.window() != null && !from.window().grouped()) {
             throw clause.createUnsupportedError(
                     "a window has one final result; for a bar in progress, select from the stream and GROUP BY FLOOR(time_column TO MINUTE)");
         }
         if (groupBy.isEmpty() && !AggregateSyntax.isAggregation(select)) {
-            throw clause.createUnsupportedError("EMIT CHANGES needs an aggregation; add GROUP BY, or remove the clause");
+            throw clause.createUnsupportedError(
+                    "EMIT CHANGES needs an aggregation; add GROUP BY, or remove the clause");
         }
-        if (select.isDistinct() || distinctOn != null || select.getQualify() != null || GroupingSets.hasExpansion(groupBy)) {
+        if (select.isDistinct()
+                || distinctOn != null
+                || select.getQualify() != null
+                || GroupingSets.hasExpansion(groupBy)) {
             throw clause.createUnsupportedError(
                     "a SELECT with EMIT CHANGES has no DISTINCT, QUALIFY, ROLLUP or CUBE; use one plain GROUP BY per query");
         }
         inputBinder = new ExpressionBinder(context, from.scope());
         input = from.withWindow(null);
         input = input.withFilter(select.getWhere() == null ? null : inputBinder.bindCondition(select.getWhere()));
-        grouping = new Grouping(context, input, groupBy, GroupingSets.bindClause(context, groupBy, this::bindGroupTerm), clause);
+        grouping = new Grouping(
+                context, input, groupBy, GroupingSets.bindClause(context, groupBy, this::bindGroupTerm), clause);
     }
 
     Relation bindChanges(EmitClause clause) {
-        ExpressionBinder groupBinder = inputBinder.withAggregates(this::bindAggregate).withOverCalls(call -> {
-            throw context.createUnsupportedError(call, "a SELECT with EMIT CHANGES has no OVER; compute it in a subquery");
-        });
+        ExpressionBinder groupBinder = inputBinder
+                .withAggregates(this::bindAggregate)
+                .withOverCalls(call -> {
+                    throw context.createUnsupportedError(
+                            call, "a SELECT with EMIT CHANGES has no OVER; compute it in a subquery");
+                });
         for (SqlNode item : select.getSelectList()) {
             if (context.isSortTerm(item)) {
-                throw context.createUnsupportedError(item, "changes can be ordered only by their columns; select this value");
+                throw context.createUnsupportedError(
+                        item, "changes can be ordered only by their columns; select this value");
             }
         }
         NameScope result = bindSelectList(groupBinder);
-        return Objects.requireNonNull(grouping).buildChanges(clause, result, bindFilter(select.getHaving(), groupBinder));
+        return Objects.requireNonNull(grouping)
+                .buildChanges(clause, result, bindFilter(select.getHaving(), groupBinder));
     }
 
     /** Gives each field a column, because an omitted key is NULL while an equal expression of other keys is not. */

@@ -56,7 +56,8 @@ final class WindowTableBinder {
             default ->
                 throw context.createUnsupportedError(
                         call,
-                        "table function %s is not supported; use TUMBLE, HOP, CUMULATE, SESSION or LATEST".formatted(function));
+                        "table function %s is not supported; use TUMBLE, HOP, CUMULATE, SESSION or LATEST"
+                                .formatted(function));
         };
     }
 

@@ -1,16 +1,17 @@
 package io.bullpen.plan.logical;
 
+import io.bullpen.data.Stored;
 import io.bullpen.plan.expression.AggregateCall;
-import java.util.ArrayList;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
-import java.util.List;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
-import java.util.Optional;
 import io.bullpen.plan.table.ReferenceTable;
-import io.bullpen.data.Stored;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+
 /**
  * Aggregates all rows below each multiple of {@code intervalNanos}, and produces the groups whose result differs from that at the previous
  * multiple. Its columns are {@code results}, {@code changeTime} and {@code deleted}, and a row's event time is 1 ns before its multiple. Only the
@@ -43,7 +44,8 @@ public record ChangesNode(
     /** Returns true if {@code result} is one of {@code keys}. The binder leaves a literal key in place. */
     public static boolean isKey(List<NamedExpression> keys, Expression result) {
         return keys.stream()
-                .anyMatch(key -> result.equals(key.toReference()) || (result instanceof Literal && result.equals(key.expression())));
+                .anyMatch(key -> result.equals(key.toReference())
+                        || (result instanceof Literal && result.equals(key.expression())));
     }
 
     /** Returns the node that selects the aggregated rows, if rows can be revised. */
@@ -58,7 +60,9 @@ public record ChangesNode(
     /** Returns the nodes between {@link #findLatest} and this one, each after its input. */
     public List<LogicalNode> listRevisedNodes() {
         List<LogicalNode> nodes = new ArrayList<>();
-        for (LogicalNode node = input; findLatest().isPresent() && !(node instanceof LatestNode); node = node.getInputs().getFirst()) {
+        for (LogicalNode node = input;
+                findLatest().isPresent() && !(node instanceof LatestNode);
+                node = node.getInputs().getFirst()) {
             nodes.addFirst(node);
         }
         return nodes;
@@ -85,7 +89,9 @@ public record ChangesNode(
     public List<InputRequirements> getInputRequirements() {
         return List.of(new InputRequirements(
                 keys.stream().map(NamedExpression::expression).toList(),
-                calls.stream().anyMatch(AggregateCall::dependsOnOrder) ? InputRequirements.Order.COMPARED : InputRequirements.Order.IGNORED,
+                calls.stream().anyMatch(AggregateCall::dependsOnOrder)
+                        ? InputRequirements.Order.COMPARED
+                        : InputRequirements.Order.IGNORED,
                 List.of()));
     }
 

@@ -1,10 +1,11 @@
 package io.bullpen.plan.logical;
 
+import io.bullpen.data.Stored;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.bullpen.data.Stored;
+
 /**
  * Selects, at each snapshot of the {@link ChangesNode} above it, the last row of each key in event order. Only nodes that
  * {@linkplain #isTransparent treat each row by itself} lie between the two.
@@ -23,7 +24,10 @@ public record LatestNode(
         implements LogicalNode, UnaryNode {
     /** Returns true if {@code node} can process rows that are later revised. */
     public static boolean isTransparent(LogicalNode node) {
-        return node instanceof FilterNode || node instanceof ProjectNode || node instanceof LookupJoinNode || node instanceof TableJoinNode;
+        return node instanceof FilterNode
+                || node instanceof ProjectNode
+                || node instanceof LookupJoinNode
+                || node instanceof TableJoinNode;
     }
 
     @Override

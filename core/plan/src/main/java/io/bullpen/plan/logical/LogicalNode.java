@@ -24,7 +24,10 @@ public sealed interface LogicalNode
                 GapFillNode,
                 SessionAggregateNode,
                 RowTopNNode,
-                WindowTopNNode, LatestNode, ChangesNode, UnionNode,
+                WindowTopNNode,
+                LatestNode,
+                ChangesNode,
+                UnionNode,
                 StreamJoinNode {
     default List<LogicalNode> getInputs() {
         return switch (this) {

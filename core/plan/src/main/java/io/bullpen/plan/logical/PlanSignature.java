@@ -61,7 +61,8 @@ final class PlanSignature {
                                         !isGenerated(column.name()) || numbersByName.containsKey(column.name()))
                                 .toList()));
             case LatestNode latest ->
-                addComponents(new LatestNode(latest.input(), latest.keys(), List.of(), latest.time(), latest.horizonNanos()));
+                addComponents(
+                        new LatestNode(latest.input(), latest.keys(), List.of(), latest.time(), latest.horizonNanos()));
             case RowTopNNode top ->
                 addComponents(new RowTopNNode(
                         top.input(),

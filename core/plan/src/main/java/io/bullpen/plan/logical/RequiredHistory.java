@@ -1,6 +1,5 @@
 package io.bullpen.plan.logical;
 
-import java.util.OptionalLong;
 import io.bullpen.data.SaturatingMath;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
@@ -18,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
@@ -178,9 +178,10 @@ public final class RequiredHistory {
                         .orElseThrow();
             case StreamJoinNode join -> boundJoinedAge(name, join);
             // The time of a row can lie in its future, so only the upper bound holds.
-            case LatestNode latest -> latest.time() instanceof ColumnReference time && time.name().equals(name)
-                    ? Age.ZERO.addNanos(-UNBOUNDED).uniteWith(Age.ZERO.extendMax(latest.horizonNanos()))
-                    : Age.UNKNOWN;
+            case LatestNode latest ->
+                latest.time() instanceof ColumnReference time && time.name().equals(name)
+                        ? Age.ZERO.addNanos(-UNBOUNDED).uniteWith(Age.ZERO.extendMax(latest.horizonNanos()))
+                        : Age.UNKNOWN;
             case ChangesNode _ -> Age.UNKNOWN;
             case FilterNode _, LookupJoinNode _, TableJoinNode _, OverNode _, GapFillNode _, WindowTopNNode _ ->
                 boundColumnAge(name, node.getInputs().getFirst());

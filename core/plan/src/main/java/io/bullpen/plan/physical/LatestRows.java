@@ -1,11 +1,12 @@
 package io.bullpen.plan.physical;
 
+import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.table.ReferenceTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.bullpen.plan.table.ReferenceTable;
-import io.bullpen.data.SqlType;
+
 /**
  * Has the meaning of the logical LATEST. At each multiple of {@code intervalNanos}, it retracts the rows that are no longer selected, and adds
  * the new ones. They have the event time 1 ns before that multiple, and keep their sequences. Requires the merge order of its keys.

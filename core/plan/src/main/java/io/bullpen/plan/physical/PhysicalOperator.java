@@ -256,7 +256,8 @@ public sealed interface PhysicalOperator {
     }
 
     /** Keeps state that the time slices of a key cannot share, so it requires all rows of a key in the task of its owner. */
-    sealed interface WholeKey extends Stateful permits TopRows, SessionStarts, SessionGroups, FilledWindows, LatestRows, RunningGroups, ResultChanges {
+    sealed interface WholeKey extends Stateful
+            permits TopRows, SessionStarts, SessionGroups, FilledWindows, LatestRows, RunningGroups, ResultChanges {
         List<Expression> keys();
 
         /** Returns the output columns that are part of the state only while a query needs them. */

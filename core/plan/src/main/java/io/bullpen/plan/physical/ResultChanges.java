@@ -2,10 +2,11 @@ package io.bullpen.plan.physical;
 
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
-import java.util.List;
 import io.bullpen.plan.expression.NamedExpression;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps the last result of each of the {@link RunningGroups}, and emits those that differ. It emits a row with an error, or an
  * oversized one, when a result starts to fail.
@@ -28,7 +29,8 @@ public record ResultChanges(
         implements PhysicalOperator.WholeKey {
     @Override
     public List<ColumnReference> listStateParts() {
-        return Stream.concat(values.stream().map(NamedExpression::toReference), Stream.of(deleted)).toList();
+        return Stream.concat(values.stream().map(NamedExpression::toReference), Stream.of(deleted))
+                .toList();
     }
 
     @Override

@@ -1,13 +1,14 @@
 package io.bullpen.plan.physical;
 
+import io.bullpen.data.SqlType;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
-import java.util.List;
 import io.bullpen.plan.expression.NamedExpression;
-import org.jspecify.annotations.Nullable;
 import io.bullpen.plan.expression.SortKey;
-import io.bullpen.data.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Aggregates all rows of each key. At each multiple of {@code intervalNanos}, it emits the groups that have had input since the previous one,
  * with the event time 1 ns before it. Requires the merge order of its keys.
@@ -41,6 +42,12 @@ public record RunningGroups(
     public RunningGroups addColumnsOf(WholeKey other) {
         var groups = (RunningGroups) other;
         return new RunningGroups(
-                intervalNanos, groupKeys, WholeKey.uniteLists(calls, groups.calls), revised, order.isEmpty() ? groups.order : order, expiry, placement);
+                intervalNanos,
+                groupKeys,
+                WholeKey.uniteLists(calls, groups.calls),
+                revised,
+                order.isEmpty() ? groups.order : order,
+                expiry,
+                placement);
     }
 }

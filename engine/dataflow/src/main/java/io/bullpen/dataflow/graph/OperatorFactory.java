@@ -1,9 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.runtime.ColumnReader;
-import io.bullpen.plan.physical.LatestRows;
-import io.bullpen.runtime.expression.RowErrorListener;
-import io.bullpen.runtime.keyed.WholeKeyOperator;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.output.DownstreamQueries;
 import io.bullpen.dataflow.graph.output.OutputCollector;
@@ -15,6 +11,7 @@ import io.bullpen.exchange.TileSortOperator;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.table.ReferenceRows;
@@ -22,8 +19,11 @@ import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.planner.normalization.RowPipeline;
 import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.ExpressionScope;
+import io.bullpen.runtime.expression.RowErrorListener;
+import io.bullpen.runtime.keyed.WholeKeyOperator;
 import io.bullpen.runtime.over.FrameGroup;
 import io.bullpen.runtime.stateless.FilterOperator;
 import io.bullpen.runtime.stateless.RowNumberOperator;
@@ -69,7 +69,8 @@ final class OperatorFactory {
             case PhysicalOperator.TableJoin join ->
                 new TableJoinOperator(
                         join,
-                        bindVersions(join.search().table(), fragment.getStages().getStage(input.getStageIndex()), input),
+                        bindVersions(
+                                join.search().table(), fragment.getStages().getStage(input.getStageIndex()), input),
                         scope,
                         downstream);
             case PhysicalOperator.RowNumber numbering -> new RowNumberOperator(numbering, scope, downstream);
@@ -77,8 +78,7 @@ final class OperatorFactory {
                 new PaneAggregateOperator(pane, shareKeyTable(input, pane.keys()), scope, downstream);
             case PhysicalOperator.Exchange _ ->
                 createExchange(node, input, new ExchangeBuilder.Ends(fragment, fragment, fragment), downstream);
-            case PhysicalOperator.Stateful stateful ->
-                addStatefulNode(node, stateful, fragment, input, downstream);
+            case PhysicalOperator.Stateful stateful -> addStatefulNode(node, stateful, fragment, input, downstream);
             case PhysicalOperator.Scan _, PhysicalOperator.Union _, PhysicalOperator.Output _ ->
                 throw new IllegalArgumentException("node " + node.id() + " has no operator");
         };
@@ -147,7 +147,8 @@ final class OperatorFactory {
                         queries.bindErrorListener(node, input, scope.getOriginScope(), true, errors));
             case PhysicalOperator.RankFilter filter ->
                 FilterOperator.ofRowFilter(new RankFilter(filter, scope.getOriginScope()), scope, output);
-            case PhysicalOperator.LookupJoin join -> FilterOperator.ofJoin(join, bindVersions(join.table(), stage, input), scope, output);
+            case PhysicalOperator.LookupJoin join ->
+                FilterOperator.ofJoin(join, bindVersions(join.table(), stage, input), scope, output);
             case PhysicalOperator.TileSort sort -> createTileSort(sort, stage, scope, output);
         };
     }
@@ -200,7 +201,8 @@ final class OperatorFactory {
         return sort;
     }
 
-    private Operator addStatefulNode(PhysicalNode node,
+    private Operator addStatefulNode(
+            PhysicalNode node,
             PhysicalOperator.Stateful operator,
             Fragment fragment,
             NodeOutput input,
@@ -217,7 +219,8 @@ final class OperatorFactory {
             }
         };
         StatefulNode predecessor = previous.statefulNodes().get(node.id());
-        StatefulNode stateful = StatefulNode.create(node.id(), operator, input, downstream, context, memory, predecessor);
+        StatefulNode stateful =
+                StatefulNode.create(node.id(), operator, input, downstream, context, memory, predecessor);
         registerNode(stateful, fragment, input);
         return stateful;
     }

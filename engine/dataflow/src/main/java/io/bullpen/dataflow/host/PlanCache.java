@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.host;
 
-import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.StreamEntry;
@@ -9,6 +8,7 @@ import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.ReferenceVersion;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.planner.Planner;
 import java.util.LinkedHashMap;
@@ -54,9 +54,7 @@ public final class PlanCache {
         Map<String, ReferenceRows> rowsByTable = new TreeMap<>();
         for (StandingQuery query : queries) {
             for (ReferenceTable table : query.plan().listReferenceTables()) {
-                rowsByTable.put(
-                        table.name(),
-                        new LatestReference(latestCatalog, table));
+                rowsByTable.put(table.name(), new LatestReference(latestCatalog, table));
             }
         }
         return rowsByTable;

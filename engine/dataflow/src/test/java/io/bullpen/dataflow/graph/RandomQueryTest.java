@@ -73,17 +73,23 @@ class RandomQueryTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void emitsTheChangesOfEachSnapshot(int seed) throws SQLException {
-        RandomWorkload generator = new RandomWorkload(seed, seed % 2 == 0 ? WorkloadProfile.PORTABLE : WorkloadProfile.FULL);
+        RandomWorkload generator =
+                new RandomWorkload(seed, seed % 2 == 0 ? WorkloadProfile.PORTABLE : WorkloadProfile.FULL);
         Map<String, RandomQuery> queriesByName = new LinkedHashMap<>();
         while (queriesByName.size() < QUERY_COUNT / 2) {
-            generator.generateChangingQueries(2).forEach(query -> queriesByName.put("query_" + queriesByName.size(), query));
+            generator
+                    .generateChangingQueries(2)
+                    .forEach(query -> queriesByName.put("query_" + queriesByName.size(), query));
         }
         // It can share panes and exchanges with them.
         queriesByName.put("other", generator.generateQuery());
         if (seed % 2 == 0) {
             compareWithDuckDb(seed, generator, queriesByName);
         } else {
-            new GraphScenario(createWorkload(seed, generator, queriesByName, ROW_COUNT), new Random(Hashing.mixWord(seed))).checkEngineOutput();
+            new GraphScenario(
+                            createWorkload(seed, generator, queriesByName, ROW_COUNT),
+                            new Random(Hashing.mixWord(seed)))
+                    .checkEngineOutput();
         }
     }
 

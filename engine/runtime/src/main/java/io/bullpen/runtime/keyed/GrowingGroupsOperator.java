@@ -1,18 +1,19 @@
 package io.bullpen.runtime.keyed;
 
-import io.bullpen.runtime.window.aggregate.AggregateTable;
-import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.data.ByteWriter;
-import io.bullpen.runtime.window.aggregate.GroupedRows;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.physical.RunningGroups;
+import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.InputBinder;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.bullpen.runtime.state.OperatorState;
 import io.bullpen.runtime.state.RowFormat;
-import io.bullpen.plan.physical.RunningGroups;
+import io.bullpen.runtime.window.aggregate.AggregateTable;
+import io.bullpen.runtime.window.aggregate.GroupedRows;
 import io.bullpen.runtime.window.aggregate.StoredGroups;
-import io.bullpen.data.Vector;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** Runs {@link RunningGroups} on the partial aggregates of panes, with the accumulators of windows. */
 final class GrowingGroupsOperator extends RunningGroupsOperator {
     private static final long MAX_CACHE_BYTES = 32 << 20;

@@ -1,13 +1,14 @@
 package io.bullpen.runtime.keyed;
 
-import io.bullpen.plan.physical.GroupExpiry;
-import java.util.function.IntPredicate;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.jspecify.annotations.Nullable;
-import io.bullpen.runtime.state.OperatorState;
-import io.bullpen.state.RecordTable;
 import io.bullpen.data.SaturatingMath;
 import io.bullpen.data.Vector;
+import io.bullpen.plan.physical.GroupExpiry;
+import io.bullpen.runtime.state.OperatorState;
+import io.bullpen.state.RecordTable;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Frees the state of keys after their deadlines, in work that is proportional to the new keys. When it does so affects no result. It keeps a
  * lower bound of the deadlines in each <em>block</em> of adjacent key IDs, and reads only the blocks that may be due.
@@ -52,7 +53,8 @@ final class KeyDeadlines {
     }
 
     /** Returns the deadlines of groups, or null if they have none. */
-    static @Nullable KeyDeadlines ofGroups(OperatorState state, RecordTable records, @Nullable GroupExpiry expiry, IntPredicate remover) {
+    static @Nullable KeyDeadlines ofGroups(
+            OperatorState state, RecordTable records, @Nullable GroupExpiry expiry, IntPredicate remover) {
         if (expiry == null) {
             return null;
         }
@@ -84,7 +86,9 @@ final class KeyDeadlines {
             earliestDeadlines.add(Long.MIN_VALUE);
         }
         long readLimit = MIN_READ_BLOCKS + newKeyCount / KEYS_PER_READ_BLOCK;
-        for (int remaining = Math.min(blockCount, MAX_TESTED_BLOCKS); remaining > 0 && readLimit > 0; remaining--, nextBlock++) {
+        for (int remaining = Math.min(blockCount, MAX_TESTED_BLOCKS);
+                remaining > 0 && readLimit > 0;
+                remaining--, nextBlock++) {
             nextBlock = nextBlock < blockCount ? nextBlock : 0;
             if (earliestDeadlines.getLong(nextBlock) < timeNanos) {
                 earliestDeadlines.set(nextBlock, removeExpiredKeys(nextBlock, timeNanos));

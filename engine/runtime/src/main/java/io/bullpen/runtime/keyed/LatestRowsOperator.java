@@ -1,31 +1,32 @@
 package io.bullpen.runtime.keyed;
 
-import io.bullpen.runtime.BatchConsumer;
-import java.util.BitSet;
-import io.bullpen.runtime.BoundColumns;
 import io.bullpen.data.ByteWriter;
-import io.bullpen.runtime.ColumnReader;
-import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.data.EvaluationError;
+import io.bullpen.data.SaturatingMath;
+import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
-import io.bullpen.runtime.InputBinder;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.bullpen.plan.physical.LatestRows;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.Step;
+import io.bullpen.runtime.expression.RowErrorListener;
+import io.bullpen.runtime.state.OperatorState;
+import io.bullpen.runtime.state.RecordBytes;
+import io.bullpen.runtime.state.RowFormat;
+import io.bullpen.state.Memory;
+import io.bullpen.state.RecordTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.bullpen.state.Memory;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.bullpen.runtime.state.OperatorState;
-import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.runtime.state.RecordBytes;
-import io.bullpen.state.RecordTable;
-import io.bullpen.runtime.expression.RowErrorListener;
-import io.bullpen.runtime.state.RowFormat;
-import io.bullpen.data.SaturatingMath;
-import io.bullpen.runtime.Step;
-import io.bullpen.data.Vector;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs {@link LatestRows}. A key has a record with the row that the last snapshot selected, and is {@linkplain PendingKeys pending} with the
  * rows that the next one adds. Those are several only if one has become permanent before the next arrived. With a horizon, a row begins with its time.
@@ -36,7 +37,8 @@ import io.bullpen.data.Vector;
  */
 final class LatestRowsOperator extends WholeKeyOperator {
     private static final String TABLE_NAME = "selected";
-    private static final ColumnReference HORIZON_TIME = new ColumnReference("$horizon_time", PhysicalOperator.TIME.type());
+    private static final ColumnReference HORIZON_TIME =
+            new ColumnReference("$horizon_time", PhysicalOperator.TIME.type());
     private static final int ARRIVAL_OFFSET = PendingKeys.HEADER_BYTES;
     private static final int LAST_ROW_OFFSET = ARRIVAL_OFFSET + Long.BYTES;
     private static final int FIRST_ROW = LAST_ROW_OFFSET + Integer.BYTES;
@@ -80,7 +82,8 @@ final class LatestRowsOperator extends WholeKeyOperator {
         format = RowFormat.ofColumns(storedColumns);
         output.removeColumn(PhysicalOperator.SEQUENCE);
         output.defineRowColumns(storedColumns, format);
-        revisions = new RevisionOutput(output, plan.tables().stream().map(context::getReferenceRows).toList());
+        revisions = new RevisionOutput(
+                output, plan.tables().stream().map(context::getReferenceRows).toList());
     }
 
     @Override
@@ -104,7 +107,9 @@ final class LatestRowsOperator extends WholeKeyOperator {
                 || !revisions.hasChangeBetween(snapshotNanos - plan.intervalNanos() - 1, snapshotNanos - 1)) {
             return;
         }
-        for (int keyId = getSelected().findNextId(0); keyId >= 0; keyId = getSelected().findNextId(keyId + 1)) {
+        for (int keyId = getSelected().findNextId(0);
+                keyId >= 0;
+                keyId = getSelected().findNextId(keyId + 1)) {
             getPending().addKey(keyId, snapshotNanos, FIRST_ROW);
             if (keyId % KEYS_PER_BATCH == 0) {
                 getState().releaseAddresses();
@@ -167,13 +172,25 @@ final class LatestRowsOperator extends WholeKeyOperator {
         for (int index = 0; index < sourceIds.length; index++) {
             int sourceId = sourceIds[index];
             if (sourceSelected.getRecordBytes(sourceId) > 0) {
-                loadRow(sourceSelected.readRecord(sourceId), sourceSelected.getRecordBytes(sourceId), converts ? sourceFormat : null);
+                loadRow(
+                        sourceSelected.readRecord(sourceId),
+                        sourceSelected.getRecordBytes(sourceId),
+                        converts ? sourceFormat : null);
                 RecordBytes.replaceRecord(getSelected(), targetIds[index], rowBytes);
             }
             long address = sourcePending.readRecord(sourceId);
-            for (int offset = FIRST_ROW; offset <= Memory.getInt(address + LAST_ROW_OFFSET); offset = skipRow(address, offset)) {
-                loadRow(address + offset + Integer.BYTES, Memory.getInt(address + offset), converts ? sourceFormat : null);
-                addPendingRow(targetIds[index], Memory.getLong(address), Memory.getLong(address + ARRIVAL_OFFSET), /* mayReplace= */ false);
+            for (int offset = FIRST_ROW;
+                    offset <= Memory.getInt(address + LAST_ROW_OFFSET);
+                    offset = skipRow(address, offset)) {
+                loadRow(
+                        address + offset + Integer.BYTES,
+                        Memory.getInt(address + offset),
+                        converts ? sourceFormat : null);
+                addPendingRow(
+                        targetIds[index],
+                        Memory.getLong(address),
+                        Memory.getLong(address + ARRIVAL_OFFSET),
+                        /* mayReplace= */ false);
             }
         }
     }
@@ -186,7 +203,9 @@ final class LatestRowsOperator extends WholeKeyOperator {
 
     @Override
     public long getRetainedBytes() {
-        return super.getRetainedBytes() + (pending == null ? 0 : pending.getRetainedBytes()) + (deadlines == null ? 0 : deadlines.getRetainedBytes());
+        return super.getRetainedBytes()
+                + (pending == null ? 0 : pending.getRetainedBytes())
+                + (deadlines == null ? 0 : deadlines.getRetainedBytes());
     }
 
     /** Adds {@link #rowBytes}, which has arrived at {@code eventNanos}. If {@code mayReplace}, it replaces the last row unless that is permanent. */
@@ -201,7 +220,9 @@ final class LatestRowsOperator extends WholeKeyOperator {
             offset = skipRow(address, offset);
         }
         if (offset + entryBytes > getPending().getRecords().getRecordBytes(keyId)) {
-            address = getPending().getRecords().resizeRecord(keyId, Math.addExact(offset + entryBytes, offset - FIRST_ROW));
+            address = getPending()
+                    .getRecords()
+                    .resizeRecord(keyId, Math.addExact(offset + entryBytes, offset - FIRST_ROW));
         }
         Memory.putInt(address + LAST_ROW_OFFSET, offset);
         Memory.putInt(address + offset, rowBytes.getLength());
@@ -220,7 +241,14 @@ final class LatestRowsOperator extends WholeKeyOperator {
             long row = address + offset + Integer.BYTES;
             int byteCount = Memory.getInt(address + offset);
             long lastNanos = getLastRevisionNanos(row);
-            revisions.addRow(keyId, snapshotNanos, /* retracts= */ false, 0, Math.min(snapshotNanos - 1, lastNanos), row, byteCount);
+            revisions.addRow(
+                    keyId,
+                    snapshotNanos,
+                    /* retracts= */ false,
+                    0,
+                    Math.min(snapshotNanos - 1, lastNanos),
+                    row,
+                    byteCount);
             if (offset == lastOffset) {
                 Memory.copyBytes(row, getSelected().resizeRecord(keyId, byteCount), byteCount);
                 if (deadlines != null) {
@@ -249,7 +277,9 @@ final class LatestRowsOperator extends WholeKeyOperator {
 
     /** Returns the last event time at which the row at {@code address} is not permanent. */
     private long getLastRevisionNanos(long address) {
-        return hasHorizon ? SaturatingMath.addSaturated(Memory.getLong(address + Byte.BYTES), plan.horizonNanos()) : Long.MAX_VALUE;
+        return hasHorizon
+                ? SaturatingMath.addSaturated(Memory.getLong(address + Byte.BYTES), plan.horizonNanos())
+                : Long.MAX_VALUE;
     }
 
     private static int skipRow(long address, int offset) {
@@ -261,7 +291,9 @@ final class LatestRowsOperator extends WholeKeyOperator {
         rowBytes.setLength(0);
         RecordBytes.appendBytes(address, byteCount, rowBytes);
         if (otherFormat != null) {
-            Vector[] values = storedColumns.stream().map(column -> new Vector(column.type())).toArray(Vector[]::new);
+            Vector[] values = storedColumns.stream()
+                    .map(column -> new Vector(column.type()))
+                    .toArray(Vector[]::new);
             otherFormat.readRows(rowBytes.getArray(), new int[1], 1, format, values);
             rowBytes.setLength(0);
             format.writeRow(values, 0, rowBytes);
@@ -272,7 +304,8 @@ final class LatestRowsOperator extends WholeKeyOperator {
     private void readDeadlines(int[] keyIds, int count, long[] deadlineNanos) {
         getSelected().readRecords(keyIds, count, addresses);
         for (int index = 0; index < count; index++) {
-            deadlineNanos[index] = SaturatingMath.addSaturated(getLastRevisionNanos(addresses[index]), plan.intervalNanos());
+            deadlineNanos[index] =
+                    SaturatingMath.addSaturated(getLastRevisionNanos(addresses[index]), plan.intervalNanos());
         }
     }
 

@@ -1,11 +1,12 @@
 package io.bullpen.runtime.keyed;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import io.bullpen.state.Memory;
-import io.bullpen.runtime.state.OperatorState;
-import io.bullpen.state.RecordTable;
 import io.bullpen.data.SaturatingMath;
 import io.bullpen.runtime.Step;
+import io.bullpen.runtime.state.OperatorState;
+import io.bullpen.state.Memory;
+import io.bullpen.state.RecordTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
 /**
  * The keys that have had input since the last snapshot of a changing result. Each has a record that begins with the time of the snapshot that
  * its input belongs to, and whose other bytes are those of its operator.
@@ -25,7 +26,9 @@ final class PendingKeys {
     PendingKeys(OperatorState state, long intervalNanos) {
         this.intervalNanos = intervalNanos;
         records = state.openTable(TABLE_NAME);
-        for (int keyId = records.getRecordCount() == 0 ? -1 : records.findNextId(0); keyId >= 0; keyId = records.findNextId(keyId + 1)) {
+        for (int keyId = records.getRecordCount() == 0 ? -1 : records.findNextId(0);
+                keyId >= 0;
+                keyId = records.findNextId(keyId + 1)) {
             keyIds.add(keyId);
         }
     }
@@ -37,7 +40,8 @@ final class PendingKeys {
     /** Returns the time of the first snapshot that includes a row at {@code timeNanos}. */
     long findSnapshotNanos(long timeNanos) {
         if (timeNanos >= cachedSnapshotNanos || timeNanos < cachedSnapshotNanos - intervalNanos) {
-            cachedSnapshotNanos = SaturatingMath.addSaturated(timeNanos, intervalNanos - Math.floorMod(timeNanos, intervalNanos));
+            cachedSnapshotNanos =
+                    SaturatingMath.addSaturated(timeNanos, intervalNanos - Math.floorMod(timeNanos, intervalNanos));
         }
         return cachedSnapshotNanos;
     }

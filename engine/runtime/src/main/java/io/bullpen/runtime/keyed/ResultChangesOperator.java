@@ -1,27 +1,28 @@
 package io.bullpen.runtime.keyed;
 
-import io.bullpen.runtime.BatchConsumer;
-import java.util.BitSet;
-import io.bullpen.runtime.BoundColumns;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
-import io.bullpen.runtime.ColumnReader;
-import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.runtime.InputBinder;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import io.bullpen.state.Memory;
-import io.bullpen.plan.expression.NamedExpression;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.bullpen.runtime.state.OperatorState;
-import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.runtime.state.RecordBytes;
-import io.bullpen.state.RecordTable;
-import io.bullpen.plan.physical.ResultChanges;
-import io.bullpen.runtime.state.RowFormat;
-import io.bullpen.plan.physical.StandingQuery;
-import io.bullpen.runtime.Step;
 import io.bullpen.data.Vector;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.ResultChanges;
+import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.Step;
+import io.bullpen.runtime.state.OperatorState;
+import io.bullpen.runtime.state.RecordBytes;
+import io.bullpen.runtime.state.RowFormat;
+import io.bullpen.state.Memory;
+import io.bullpen.state.RecordTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs {@link ResultChanges}. A group has a record while it has a result, or while that fails.
  *
@@ -55,9 +56,11 @@ final class ResultChangesOperator extends WholeKeyOperator {
         this.plan = plan;
         timeColumn = input.bind(PhysicalOperator.TIME);
         conditionColumn = input.bind(plan.condition());
-        valueColumns = new BoundColumns(plan.values().stream().map(NamedExpression::expression).toList(), input);
+        valueColumns = new BoundColumns(
+                plan.values().stream().map(NamedExpression::expression).toList(), input);
         stringColumns = new BoundColumns(plan.strings(), input);
-        format = RowFormat.ofColumns(plan.values().stream().map(NamedExpression::toReference).toList());
+        format = RowFormat.ofColumns(
+                plan.values().stream().map(NamedExpression::toReference).toList());
         defineKeyColumns(plan.keys().stream().map(ColumnReference.class::cast).toList());
         output.defineWords(plan.changeTime(), output::getEndNanos);
         output.defineColumn(plan.deleted(), this::writeDeleted);
@@ -91,7 +94,9 @@ final class ResultChangesOperator extends WholeKeyOperator {
         for (int row = 0; row < rowCount; row++) {
             int keyId = keyIds[row];
             byte mark = conditions.getMark(row);
-            byte status = mark > Vector.NULL ? FAILING : mark == Vector.PRESENT && conditions.getWords()[row] != 0 ? PRESENT : ABSENT;
+            byte status = mark > Vector.NULL
+                    ? FAILING
+                    : mark == Vector.PRESENT && conditions.getWords()[row] != 0 ? PRESENT : ABSENT;
             if (status == PRESENT && mayFail && isFailing(values, strings, row)) {
                 status = FAILING;
             }
@@ -145,7 +150,9 @@ final class ResultChangesOperator extends WholeKeyOperator {
         }
         long byteCount = 0;
         for (Vector string : strings) {
-            byteCount += string.getMark(row) == Vector.PRESENT ? string.getDictionary().getLength((int) string.getWords()[row]) : 0;
+            byteCount += string.getMark(row) == Vector.PRESENT
+                    ? string.getDictionary().getLength((int) string.getWords()[row])
+                    : 0;
         }
         return byteCount > StandingQuery.MAX_RESULT_STRING_BYTES;
     }

@@ -1,15 +1,16 @@
 package io.bullpen.runtime.keyed;
 
+import io.bullpen.data.Vector;
+import io.bullpen.plan.physical.LatestRows;
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
-import io.bullpen.runtime.window.aggregate.GroupedRows;
 import io.bullpen.runtime.InputBinder;
-import io.bullpen.plan.physical.LatestRows;
-import io.bullpen.runtime.state.OperatorState;
 import io.bullpen.runtime.keyed.revised.RevisedAggregates;
+import io.bullpen.runtime.state.OperatorState;
 import io.bullpen.runtime.state.RowFormat;
-import io.bullpen.plan.physical.RunningGroups;
-import io.bullpen.data.Vector;
+import io.bullpen.runtime.window.aggregate.GroupedRows;
+
 /** Runs {@link RunningGroups} on the rows of {@link LatestRows}. */
 final class RevisedGroupsOperator extends RunningGroupsOperator {
     private final ColumnReader weightColumn;

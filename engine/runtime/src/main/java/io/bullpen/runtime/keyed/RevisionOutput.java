@@ -4,11 +4,12 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.plan.physical.LatestRows;
-import java.util.List;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.runtime.state.RecordBytes;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
-import io.bullpen.runtime.state.RecordBytes;
-import io.bullpen.plan.table.ReferenceRows;
+import java.util.List;
+
 /**
  * Passes the retractions and additions of {@link LatestRows} to a {@link WindowOutput}. If the rows are joined, it sorts them into batches of one
  * version of the tables.
@@ -44,7 +45,14 @@ final class RevisionOutput {
     }
 
     /** Adds the row of {@code byteCount} bytes at {@code address} to a snapshot, or retracts it. It joins the tables as of {@code joinNanos}. */
-    void addRow(int keyId, long snapshotNanos, boolean retracts, long rejoinId, long joinNanos, long address, int byteCount) {
+    void addRow(
+            int keyId,
+            long snapshotNanos,
+            boolean retracts,
+            long rejoinId,
+            long joinNanos,
+            long address,
+            int byteCount) {
         long tag = rejoinId << 1 | (retracts ? 1 : 0);
         if (tables.isEmpty()) {
             output.addResult(keyId, 0, snapshotNanos, tag);

@@ -1,31 +1,33 @@
 package io.bullpen.runtime.keyed;
 
+import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateCall;
-import java.util.Arrays;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.runtime.BatchConsumer;
-import java.util.BitSet;
 import io.bullpen.runtime.ColumnReader;
-import io.bullpen.runtime.window.aggregate.GroupedRows;
 import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.Step;
+import io.bullpen.runtime.state.OperatorState;
+import io.bullpen.runtime.state.RowFormat;
+import io.bullpen.runtime.window.aggregate.GroupedRows;
+import io.bullpen.state.Memory;
+import io.bullpen.state.RecordTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.stream.IntStream;
-import io.bullpen.state.Memory;
-import io.bullpen.plan.expression.NamedExpression;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
-import io.bullpen.runtime.state.OperatorState;
-import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.state.RecordTable;
-import io.bullpen.runtime.state.RowFormat;
-import io.bullpen.plan.physical.RunningGroups;
-import io.bullpen.runtime.Step;
-import io.bullpen.data.Vector;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs {@link RunningGroups}. A batch can have rows of one group for several snapshots. So it is added in <em>rounds</em>, each with the
  * rows of one snapshot per group, and a round first emits the groups that are pending for an earlier snapshot.
  */
-abstract sealed class RunningGroupsOperator extends WholeKeyOperator permits GrowingGroupsOperator, RevisedGroupsOperator {
+abstract sealed class RunningGroupsOperator extends WholeKeyOperator
+        permits GrowingGroupsOperator, RevisedGroupsOperator {
     /** Each group has a record, with the sum of the weights of its input. */
     private static final String TABLE_NAME = "row_counts";
 
@@ -46,11 +48,13 @@ abstract sealed class RunningGroupsOperator extends WholeKeyOperator permits Gro
         super(plan.keys(), input, downstream);
         this.plan = plan;
         timeColumn = input.bind(PhysicalOperator.TIME);
-        defineKeyColumns(plan.groupKeys().stream().map(NamedExpression::toReference).toList());
+        defineKeyColumns(
+                plan.groupKeys().stream().map(NamedExpression::toReference).toList());
         output.defineWords(RunningGroups.HAS_ROWS, index -> hasRows(dueIds.getInt(index)) ? 1 : 0);
         for (AggregateCall call : plan.calls()) {
             int callIndex = plan.calls().indexOf(call);
-            output.defineColumn(call.toReference(), target -> computeResults(callIndex, dueIds.elements(), dueIds.size(), target));
+            output.defineColumn(
+                    call.toReference(), target -> computeResults(callIndex, dueIds.elements(), dueIds.size(), target));
         }
     }
 
@@ -101,7 +105,7 @@ abstract sealed class RunningGroupsOperator extends WholeKeyOperator permits Gro
     }
 
     @Override
-final boolean tryEmitWindows(Step step) {
+    final boolean tryEmitWindows(Step step) {
         boolean finished = getPending().tryListDueKeys(step, dueIds);
         emitGroups();
         for (int index = 0; index < dueIds.size(); index++) {
@@ -121,11 +125,17 @@ final boolean tryEmitWindows(Step step) {
     final void copyRecords(OperatorState source, RowFormat sourceFormat, int[] sourceIds, int[] targetIds) {
         RecordTable sourceCounts = source.openTable(TABLE_NAME);
         RecordTable sourcePending = PendingKeys.openRecords(source);
-        int[] indexes = IntStream.range(0, sourceIds.length).filter(index -> sourceCounts.getRecordBytes(sourceIds[index]) > 0).toArray();
+        int[] indexes = IntStream.range(0, sourceIds.length)
+                .filter(index -> sourceCounts.getRecordBytes(sourceIds[index]) > 0)
+                .toArray();
         for (int index : indexes) {
             addWeight(targetIds[index], Memory.getLong(sourceCounts.readRecord(sourceIds[index])));
             if (sourcePending.getRecordBytes(sourceIds[index]) > 0) {
-                getPending().addKey(targetIds[index], Memory.getLong(sourcePending.readRecord(sourceIds[index])), PendingKeys.HEADER_BYTES);
+                getPending()
+                        .addKey(
+                                targetIds[index],
+                                Memory.getLong(sourcePending.readRecord(sourceIds[index])),
+                                PendingKeys.HEADER_BYTES);
             }
         }
         copyAggregates(
@@ -142,7 +152,9 @@ final boolean tryEmitWindows(Step step) {
 
     @Override
     public long getRetainedBytes() {
-        return super.getRetainedBytes() + (pending == null ? 0 : pending.getRetainedBytes()) + (deadlines == null ? 0 : deadlines.getRetainedBytes());
+        return super.getRetainedBytes()
+                + (pending == null ? 0 : pending.getRetainedBytes())
+                + (deadlines == null ? 0 : deadlines.getRetainedBytes());
     }
 
     private void addRound(int[] keyIds, long[] times, int rowCount) {

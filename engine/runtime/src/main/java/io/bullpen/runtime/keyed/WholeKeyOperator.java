@@ -1,21 +1,20 @@
 package io.bullpen.runtime.keyed;
 
-import io.bullpen.plan.physical.LatestRows;
-import io.bullpen.plan.table.ReferenceRows;
-import io.bullpen.plan.table.ReferenceTable;
-import io.bullpen.plan.physical.ResultChanges;
-import io.bullpen.runtime.expression.RowErrorListener;
-import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.FilledWindows;
+import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.ResultChanges;
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.plan.physical.SessionGroups;
 import io.bullpen.plan.physical.SessionStarts;
 import io.bullpen.plan.physical.TopRows;
+import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.BufferPool;
@@ -24,6 +23,7 @@ import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.KeyFilter;
 import io.bullpen.runtime.KeyedOperator;
 import io.bullpen.runtime.Step;
+import io.bullpen.runtime.expression.RowErrorListener;
 import io.bullpen.runtime.state.KeyMapping;
 import io.bullpen.runtime.state.OperatorState;
 import io.bullpen.runtime.state.RowFormat;
@@ -69,14 +69,19 @@ public abstract class WholeKeyOperator implements KeyedOperator {
     }
 
     /** Only {@link LatestRows} needs a {@code context}. */
- public static KeyedOperator create(PhysicalOperator.WholeKey plan, InputBinder input, BatchConsumer downstream, @Nullable Context context) {
+    public static KeyedOperator create(
+            PhysicalOperator.WholeKey plan, InputBinder input, BatchConsumer downstream, @Nullable Context context) {
         return switch (plan) {
             case TopRows top -> new TopRowsOperator(top, input, downstream);
             case SessionStarts starts -> new SessionStartsOperator(starts, input, downstream);
             case SessionGroups sessions -> new SessionGroupsOperator(sessions, input, downstream);
             case FilledWindows filled -> new FilledWindowsOperator(filled, input, downstream);
-            case LatestRows latest -> new LatestRowsOperator(latest, input, downstream, Objects.requireNonNull(context));
-            case RunningGroups groups -> groups.revised() ? new RevisedGroupsOperator(groups, input, downstream) : new GrowingGroupsOperator(groups, input, downstream);
+            case LatestRows latest ->
+                new LatestRowsOperator(latest, input, downstream, Objects.requireNonNull(context));
+            case RunningGroups groups ->
+                groups.revised()
+                        ? new RevisedGroupsOperator(groups, input, downstream)
+                        : new GrowingGroupsOperator(groups, input, downstream);
             case ResultChanges changes -> new ResultChangesOperator(changes, input, downstream);
         };
     }
@@ -147,7 +152,7 @@ public abstract class WholeKeyOperator implements KeyedOperator {
     @Override
     public final void beginStep(Step step) {
         emittedNanos = step.start().timeNanos();
-prepareStep(step);
+        prepareStep(step);
     }
 
     @Override

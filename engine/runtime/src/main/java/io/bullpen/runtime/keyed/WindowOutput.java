@@ -1,6 +1,5 @@
 package io.bullpen.runtime.keyed;
 
-import io.bullpen.runtime.state.RecordBytes;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
@@ -8,6 +7,7 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.state.KeyTable;
+import io.bullpen.runtime.state.RecordBytes;
 import io.bullpen.runtime.state.RowFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -106,7 +106,10 @@ public final class RowFormat {
             target.getArray()[index] = mark;
             ByteWriter.putLong(target.getArray(), index + 1, word);
             if (isWide(i)) {
-                ByteWriter.putLong(target.getArray(), index + 1 + Long.BYTES, mark == Vector.PRESENT ? column.getHighWord(row) : 0);
+                ByteWriter.putLong(
+                        target.getArray(),
+                        index + 1 + Long.BYTES,
+                        mark == Vector.PRESENT ? column.getHighWord(row) : 0);
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.bullpen.lifecycle.query;
 
-import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.DataflowInput;
@@ -15,6 +14,7 @@ import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.source.StreamTail;
 import io.bullpen.lifecycle.transaction.ChangeContext;
 import io.bullpen.lifecycle.transaction.Dataflows;
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.ResultTiming;
 import io.bullpen.sql.Statement.ObjectKind;
@@ -116,7 +116,9 @@ final class QueryReplacement {
 
     /** A consumer of a changing result holds its last snapshot, which no other definition continues. */
     private static void checkChanges(LogicalPlan oldPlan, LogicalPlan newPlan) {
-        if (!oldPlan.equals(newPlan) && (ChangesNode.findIn(oldPlan).isPresent() || ChangesNode.findIn(newPlan).isPresent())) {
+        if (!oldPlan.equals(newPlan)
+                && (ChangesNode.findIn(oldPlan).isPresent()
+                        || ChangesNode.findIn(newPlan).isPresent())) {
             throw new QueryException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "a replacement cannot change, add or remove EMIT CHANGES or the SELECT that has it, because consumers would keep"

@@ -1,15 +1,15 @@
 package io.bullpen.lifecycle.supervision;
 
-import io.bullpen.plan.logical.ChangesNode;
-import io.bullpen.data.SaturatingMath;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.cluster.control.ClusterControl;
+import io.bullpen.data.SaturatingMath;
 import io.bullpen.environment.Scope;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.lifecycle.schema.ReferenceBudget;
+import io.bullpen.plan.logical.ChangesNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -92,8 +92,13 @@ record VersionCollector(ClusterControl control, Scope term) {
                         .filter(failure -> failure.computeEndNanos() > checkpointNanos || failure.delaysRemoval())
                         .isPresent();
         // LATEST retracts a row in the version that it joined at the last snapshot.
-        long lagNanos = ChangesNode.findIn(query.query().plan()).map(changes -> changes.intervalNanos() + 1).orElse(0L);
-        return mayRun ? Math.max(query.query().startNanos(), SaturatingMath.addSaturated(Math.min(checkpointNanos, query.endNanos()), -lagNanos))
+        long lagNanos = ChangesNode.findIn(query.query().plan())
+                .map(changes -> changes.intervalNanos() + 1)
+                .orElse(0L);
+        return mayRun
+                ? Math.max(
+                        query.query().startNanos(),
+                        SaturatingMath.addSaturated(Math.min(checkpointNanos, query.endNanos()), -lagNanos))
                 : Long.MAX_VALUE;
     }
 }

@@ -36,18 +36,15 @@ public final class Dependents {
         }
 
         LogicalPlan bindUse(Definition definition) {
-            String name = SqlScript.quoteIdentifier(definition.name());
-            String sql = switch (definition) {
-                case Definition.View _ -> "SELECT * FROM " + name;
-                case Definition.SqlFunction function ->
-                    "SELECT %s(%s)"
-                            .formatted(
-                                    name,
-                                    String.join(
-                                            ", ",
-                                            Collections.nCopies(
-                                                    function.parameters().size(), "NULL")));
-            };
+            if (!(definition instanceof Definition.SqlFunction function)) {
+                return QueryTranslator.translateDefinition(definition.name(), tables, definitions);
+            }
+            String sql = "SELECT %s(%s)"
+                    .formatted(
+                            SqlScript.quoteIdentifier(function.name()),
+                            String.join(
+                                    ", ",
+                                    Collections.nCopies(function.parameters().size(), "NULL")));
             return QueryTranslator.translateSelect(SqlText.of(sql), tables, definitions, Instant.EPOCH)
                     .plan();
         }

@@ -1,7 +1,5 @@
 package io.bullpen.session.inspect;
 
-import io.bullpen.plan.logical.ChangesNode;
-import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
@@ -14,8 +12,10 @@ import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.OverCall;
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LookupJoinNode;
 import io.bullpen.plan.logical.OverNode;

@@ -1,7 +1,5 @@
 package io.bullpen.session.inspect;
 
-import io.bullpen.plan.logical.ChangesNode;
-import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.data.Position;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -14,8 +12,10 @@ import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LookupJoinNode;
 import io.bullpen.plan.logical.OverNode;
@@ -72,14 +72,16 @@ final class RowSet {
         List<AggregateCall> calls = switch (consumer) {
             case WindowAggregateNode aggregate -> aggregate.calls();
             case SessionAggregateNode sessions -> sessions.calls();
-case ChangesNode changes -> changes.calls();
+            case ChangesNode changes -> changes.calls();
             case OverNode over -> over.calls().stream().map(OverCall::aggregate).toList();
             case ScanNode _,
                     FilterNode _,
                     ProjectNode _,
                     LookupJoinNode _,
                     TableJoinNode _,
-                    GapFillNode _, LatestNode _, TopNNode _,
+                    GapFillNode _,
+                    LatestNode _,
+                    TopNNode _,
                     UnionNode _,
                     StreamJoinNode _ -> List.of();
         };

@@ -1,7 +1,5 @@
 package io.bullpen.session.read;
 
-import io.bullpen.plan.logical.ChangesNode;
-import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
@@ -16,8 +14,10 @@ import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LookupJoinNode;
 import io.bullpen.plan.logical.OverNode;
@@ -95,7 +95,10 @@ record HistorySearch(Replay replay, @Nullable QueryEntry origin) {
                     LookupJoinNode _,
                     TableJoinNode _,
                     WindowAggregateNode _,
-                    GapFillNode _, LatestNode _, ChangesNode _, TopNNode _,
+                    GapFillNode _,
+                    LatestNode _,
+                    ChangesNode _,
+                    TopNNode _,
                     UnionNode _,
                     StreamJoinNode _ -> Long.MAX_VALUE;
         };

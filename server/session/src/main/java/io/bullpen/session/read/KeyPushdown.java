@@ -1,7 +1,5 @@
 package io.bullpen.session.read;
 
-import io.bullpen.plan.logical.ChangesNode;
-import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Call;
@@ -11,8 +9,10 @@ import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LookupJoinNode;
 import io.bullpen.plan.logical.OverNode;

@@ -1,7 +1,5 @@
 package io.bullpen.session.read;
 
-import io.bullpen.plan.logical.ChangesNode;
-import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.ZoneDatabase;
@@ -15,9 +13,11 @@ import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.expression.WindowGrid;
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.GapFillNode;
 import io.bullpen.plan.logical.JoinRange;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.LookupJoinNode;
@@ -136,7 +136,10 @@ public final class TimeAnalysis {
                     SessionAggregateNode _,
                     GapFillNode _,
                     RowTopNNode _,
-                    WindowTopNNode _, LatestNode _, ChangesNode _, StreamJoinNode _ -> inputs.stream().reduce(TimeRange.ALL, TimeRange::intersect);
+                    WindowTopNNode _,
+                    LatestNode _,
+                    ChangesNode _,
+                    StreamJoinNode _ -> inputs.stream().reduce(TimeRange.ALL, TimeRange::intersect);
         };
     }
 
@@ -160,7 +163,8 @@ public final class TimeAnalysis {
     /** Bounds the times of the rows in one input of {@code node} that affect its results at {@code outputTimes}. */
     static TimeRange boundInputTimes(LogicalNode node, int inputIndex, TimeRange outputTimes) {
         TimeRange times = outputTimes.plus(boundInputShift(node, inputIndex));
-        return node instanceof OverNode || node instanceof SessionAggregateNode || node instanceof ChangesNode ? times.minus(new TimeRange(0, RequiredHistory.boundFrames(node)))
+        return node instanceof OverNode || node instanceof SessionAggregateNode || node instanceof ChangesNode
+                ? times.minus(new TimeRange(0, RequiredHistory.boundFrames(node)))
                 : times;
     }
 
@@ -170,7 +174,8 @@ public final class TimeAnalysis {
             case WindowAggregateNode aggregate -> boundWindowShift(aggregate.window());
             case RowTopNNode topN -> boundWindowShift(topN.window());
             // A change of a reference table revises rows of any age.
-            case ChangesNode changes -> new TimeRange(changes.listRevisingTables().isEmpty() ? -changes.intervalNanos() : Long.MIN_VALUE, 0);
+            case ChangesNode changes ->
+                new TimeRange(changes.listRevisingTables().isEmpty() ? -changes.intervalNanos() : Long.MIN_VALUE, 0);
             case LatestNode _ -> new TimeRange(Long.MIN_VALUE, 0);
             case SessionAggregateNode _, GapFillNode _ ->
                 new TimeRange(-node.getTimeRequirements().idleNanos(), 0);

@@ -1,7 +1,5 @@
 package io.bullpen.session.read;
 
-import io.bullpen.plan.logical.ChangesNode;
-import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.TypeKind;
@@ -15,8 +13,10 @@ import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.expression.ScalarFunction;
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.LookupJoinNode;
@@ -200,7 +200,13 @@ public final class TimeConditions {
                         over.calls().stream().map(OverCall::aggregate).toList());
             case GapFillNode fill -> fill.carried();
             case ChangesNode changes -> listColumns(List.of(), List.of(), changes.changeTime());
-            case FilterNode _, LookupJoinNode _, TableJoinNode _, WindowTopNNode _, LatestNode _, UnionNode _, StreamJoinNode _ -> List.of();
+            case FilterNode _,
+                    LookupJoinNode _,
+                    TableJoinNode _,
+                    WindowTopNNode _,
+                    LatestNode _,
+                    UnionNode _,
+                    StreamJoinNode _ -> List.of();
         };
     }
 

@@ -1,10 +1,10 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.plan.logical.ChangesNode;
-import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.LookupJoinNode;
@@ -42,7 +42,8 @@ public record KeyedNode(LogicalNode node, LogicalNode input, List<Expression> ke
                     keyedNodes.add(
                             new KeyedNode(node, sessions.input(), RowOperators.listExpressions(sessions.keys())));
                 case LatestNode latest -> keyedNodes.add(new KeyedNode(node, latest.input(), latest.keys()));
-                case ChangesNode changes -> keyedNodes.add(new KeyedNode(node, changes.input(), RowOperators.listExpressions(changes.keys())));
+                case ChangesNode changes ->
+                    keyedNodes.add(new KeyedNode(node, changes.input(), RowOperators.listExpressions(changes.keys())));
                 case RowTopNNode topN -> keyedNodes.add(new KeyedNode(node, topN.input(), topN.keys()));
                 case StreamJoinNode join -> keyedNodes.add(new KeyedNode(node, join.left(), join.leftKeys()));
                 case UnionNode union ->

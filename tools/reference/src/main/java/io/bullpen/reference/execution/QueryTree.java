@@ -1,8 +1,8 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.LatestNode;
-import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.plan.logical.LogicalNode;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -90,8 +90,13 @@ public final class QueryTree {
             if (node instanceof LatestNode) {
                 // One operator has this node, the aggregation and all between them.
                 ChangesNode changes = ChangesNode.findIn(query.plan()).orElseThrow();
-                level = addNode(level, index, index, () -> new SnapshotAggregation(changes, operators, keyFilter == null ? _ -> true : keyFilter));
-                level = addNode(level, index, index, () -> operators.createOperator(path.getLast(), query.startNanos()));
+                level = addNode(
+                        level,
+                        index,
+                        index,
+                        () -> new SnapshotAggregation(changes, operators, keyFilter == null ? _ -> true : keyFilter));
+                level = addNode(
+                        level, index, index, () -> operators.createOperator(path.getLast(), query.startNanos()));
                 break;
             }
             if (shardFilter != null && nodeIndex == filterIndex) {

@@ -1,7 +1,5 @@
 package io.bullpen.reference.execution;
 
-import java.util.NavigableSet;
-import java.util.Objects;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.table.ReferenceTable;
@@ -10,6 +8,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ReferenceHistory {
     private final ReferenceEntry entry;
     private final ReferenceTable table;
-private final NavigableSet<Long> changeTimes = new TreeSet<>();
+    private final NavigableSet<Long> changeTimes = new TreeSet<>();
     private final Map<List<@Nullable Object>, Version> latestVersions = new HashMap<>();
 
     /** The row that is valid from {@code timeNanos}, which is null after a deletion. */
@@ -32,7 +32,7 @@ private final NavigableSet<Long> changeTimes = new TreeSet<>();
         table = entry.table();
         for (ReferenceEntry.Change change : (Iterable<ReferenceEntry.Change>) entry.streamAllChanges()::iterator) {
             long timeNanos = change.timeNanos();
-changeTimes.add(timeNanos);
+            changeTimes.add(timeNanos);
             if (change.truncate()) {
                 latestVersions.replaceAll((_, previous) -> new Version(timeNanos, null, previous));
             }

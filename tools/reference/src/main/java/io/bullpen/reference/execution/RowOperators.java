@@ -1,7 +1,5 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.plan.logical.ChangesNode;
-import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Column;
 import io.bullpen.data.EvaluationError;
@@ -9,8 +7,10 @@ import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LookupJoinNode;
 import io.bullpen.plan.logical.OverNode;
@@ -225,7 +225,9 @@ final class RowOperators {
             case FilterNode filter -> streamColumnNames(filter.input());
             case LatestNode latest -> streamColumnNames(latest.input());
             case ChangesNode changes ->
-                Stream.concat(changes.results().stream().map(NamedExpression::name), Stream.of(changes.changeTime().name(), changes.deleted().name()));
+                Stream.concat(
+                        changes.results().stream().map(NamedExpression::name),
+                        Stream.of(changes.changeTime().name(), changes.deleted().name()));
             case ProjectNode project -> project.columns().stream().map(NamedExpression::name);
             case LookupJoinNode join -> Stream.concat(streamColumnNames(join.input()), join.columnNames().stream());
             case TableJoinNode join ->

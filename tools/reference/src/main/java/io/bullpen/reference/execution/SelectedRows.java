@@ -1,22 +1,23 @@
 package io.bullpen.reference.execution;
 
-import java.util.ArrayList;
-import io.bullpen.plan.logical.ChangesNode;
-import java.util.Collections;
-import java.util.function.Consumer;
 import io.bullpen.data.EvaluationError;
+import io.bullpen.plan.logical.ChangesNode;
+import io.bullpen.plan.logical.LatestNode;
+import io.bullpen.reference.expression.Interpreter;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import io.bullpen.reference.expression.Interpreter;
-import io.bullpen.plan.logical.LatestNode;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.stream.Stream;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** The rows that a {@link LatestNode} selects, and what each of them contributes to the groups of a {@link ChangesNode}. */
 final class SelectedRows {
     private final LatestNode node;
@@ -73,7 +74,9 @@ final class SelectedRows {
                 interpreter.bindExpressions(node.keys()),
                 interpreter.bindExpressions(Stream.ofNullable(node.time()).toList()),
                 Parallelism.CALLING_THREAD);
-        operators = changes.listRevisedNodes().stream().map(revised -> factory.createOperator(revised, Long.MIN_VALUE)).toList();
+        operators = changes.listRevisedNodes().stream()
+                .map(revised -> factory.createOperator(revised, Long.MIN_VALUE))
+                .toList();
         tables = changes.listRevisingTables().stream().map(factory::getHistory).toList();
     }
 
@@ -103,7 +106,9 @@ final class SelectedRows {
 
     /** Returns the time of the first change of a joined table at or after {@code timeNanos}, or {@code Long.MAX_VALUE}. */
     long findNextTableChange(long timeNanos) {
-        return tables.stream().mapToLong(table -> table.findNextChange(timeNanos)).reduce(Long.MAX_VALUE, Math::min);
+        return tables.stream()
+                .mapToLong(table -> table.findNextChange(timeNanos))
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     /** Brings the entries to the snapshot at {@code timeNanos}, and reports the new errors. */
@@ -128,7 +133,9 @@ final class SelectedRows {
 
     /** Returns the entries of a group, in event order. */
     List<KeyedInput.Entry> listEntries(List<@Nullable Object> key) {
-        return entriesByGroup.getOrDefault(key, Collections.emptySortedMap()).values().stream().flatMap(List::stream).toList();
+        return entriesByGroup.getOrDefault(key, Collections.emptySortedMap()).values().stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     private void removeEntries(Selection selection) {
@@ -155,7 +162,10 @@ final class SelectedRows {
                 .filter(entry -> keyFilter.test(entry.row().key()))
                 .toList();
         for (KeyedInput.Entry entry : selection.entries) {
-            entriesByGroup.computeIfAbsent(entry.row().key(), _ -> new TreeMap<>()).computeIfAbsent(selection.number, _ -> new ArrayList<>()).add(entry);
+            entriesByGroup
+                    .computeIfAbsent(entry.row().key(), _ -> new TreeMap<>())
+                    .computeIfAbsent(selection.number, _ -> new ArrayList<>())
+                    .add(entry);
             changeListener.accept(entry.row().key());
         }
         List<EvaluationError> reported = new ArrayList<>(selection.errors);

@@ -1,22 +1,23 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.data.EvaluationError;
 import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.logical.ChangesNode;
+import io.bullpen.reference.expression.BoxedValues;
+import io.bullpen.reference.expression.Evaluator;
+import io.bullpen.reference.expression.Interpreter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.bullpen.reference.expression.BoxedValues;
-import io.bullpen.plan.logical.ChangesNode;
-import io.bullpen.data.EvaluationError;
-import io.bullpen.reference.expression.Evaluator;
 import java.util.HashMap;
 import java.util.HashSet;
-import io.bullpen.reference.expression.Interpreter;
 import java.util.List;
 import java.util.Map;
-import io.bullpen.plan.expression.NamedExpression;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Implements {@link ChangesNode}. With LATEST, it takes the input of that node, and aggregates all selected rows of a group again
  * whenever one of them has changed.
@@ -46,9 +47,12 @@ final class SnapshotAggregation implements RowOperator {
                 interpreter.bindExpressions(RowOperators.listExpressions(node.keys())),
                 node.calls().stream().map(interpreter::bindArgument).toList(),
                 Parallelism.CALLING_THREAD);
-        selectedRows = node.findLatest().isPresent() ? new SelectedRows(node, operators, input, keyFilter, changedKeys::add) : null;
+        selectedRows = node.findLatest().isPresent()
+                ? new SelectedRows(node, operators, input, keyFilter, changedKeys::add)
+                : null;
         var groupInterpreter = new Interpreter(Stream.concat(
-                        node.keys().stream().map(NamedExpression::name), node.calls().stream().map(AggregateCall::name))
+                        node.keys().stream().map(NamedExpression::name),
+                        node.calls().stream().map(AggregateCall::name))
                 .toList());
         condition = groupInterpreter.bindExpression(node.condition());
         results = groupInterpreter.bindExpressions(RowOperators.listExpressions(node.results()));
@@ -69,7 +73,9 @@ final class SnapshotAggregation implements RowOperator {
                 continue;
             }
             for (KeyedInput.Entry entry : input.evaluateRows(List.of(row), output)) {
-                contentsByKey.computeIfAbsent(entry.row().key(), _ -> new GroupContents(node.calls())).addEntry(entry);
+                contentsByKey
+                        .computeIfAbsent(entry.row().key(), _ -> new GroupContents(node.calls()))
+                        .addEntry(entry);
                 changedKeys.add(entry.row().key());
             }
         }
@@ -98,7 +104,8 @@ final class SnapshotAggregation implements RowOperator {
 
     private void compareGroup(List<@Nullable Object> key, long timeNanos, RowOutput output) {
         GroupContents contents = contentsByKey.get(key);
-        if (selectedRows != null && (key.isEmpty() || !selectedRows.listEntries(key).isEmpty())) {
+        if (selectedRows != null
+                && (key.isEmpty() || !selectedRows.listEntries(key).isEmpty())) {
             contents = new GroupContents(node.calls());
             selectedRows.listEntries(key).forEach(contents::addEntry);
         }
@@ -128,7 +135,8 @@ final class SnapshotAggregation implements RowOperator {
         }
     }
 
-    private static EventRow createRow(List<@Nullable Object> key, List<@Nullable Object> values, long timeNanos, boolean deleted) {
+    private static EventRow createRow(
+            List<@Nullable Object> key, List<@Nullable Object> values, long timeNanos, boolean deleted) {
         return EventRow.ofWindow(timeNanos, key, values.toArray()).appendValues(new Object[] {timeNanos, deleted});
     }
 }

@@ -1,14 +1,14 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.plan.logical.ChangesNode;
-import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.NamedExpression;
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.FilterNode;
 import io.bullpen.plan.logical.GapFillNode;
+import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.LookupJoinNode;
@@ -76,8 +76,13 @@ record SourceBranch(LogicalNode input, List<Expression> keys) {
                                         .toList(),
                                 branches);
             case LatestNode latest -> latest.keys().containsAll(keys) && traceKeys(latest.input(), keys, branches);
-            case ScanNode _, LookupJoinNode _, TableJoinNode _, SessionAggregateNode _, GapFillNode _, TopNNode _, ChangesNode _ ->
-                false;
+            case ScanNode _,
+                    LookupJoinNode _,
+                    TableJoinNode _,
+                    SessionAggregateNode _,
+                    GapFillNode _,
+                    TopNNode _,
+                    ChangesNode _ -> false;
         };
     }
 
@@ -99,7 +104,10 @@ record SourceBranch(LogicalNode input, List<Expression> keys) {
                     WindowAggregateNode _,
                     SessionAggregateNode _,
                     GapFillNode _,
-                    TopNNode _, LatestNode _, ChangesNode _, TableJoinNode _,
+                    TopNNode _,
+                    LatestNode _,
+                    ChangesNode _,
+                    TableJoinNode _,
                     UnionNode _,
                     StreamJoinNode _ -> false;
         };

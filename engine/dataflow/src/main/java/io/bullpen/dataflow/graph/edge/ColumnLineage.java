@@ -1,14 +1,14 @@
 package io.bullpen.dataflow.graph.edge;
 
-import io.bullpen.plan.physical.LatestRows;
-import io.bullpen.plan.physical.ResultChanges;
-import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.data.Column;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.physical.FilledWindows;
+import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.ResultChanges;
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.plan.physical.SessionGroups;
 import io.bullpen.plan.physical.SessionStarts;
 import io.bullpen.plan.physical.TopRows;
@@ -32,7 +32,9 @@ public record ColumnLineage(
         Set<ColumnReference> computedColumns,
         Set<Expression> partitionColumns,
         @Nullable ColumnReference timeAlias,
-        StreamTable table, boolean revised) { public static ColumnLineage ofScan(StreamTable table) {
+        StreamTable table,
+        boolean revised) {
+    public static ColumnLineage ofScan(StreamTable table) {
         SourcePartitioning partitioning = table.partitioning();
         Set<Expression> partitionColumns =
                 partitioning == null ? Set.of() : Set.of(toReference(table, partitioning.columnIndex()));
@@ -65,7 +67,8 @@ public record ColumnLineage(
             case SessionGroups sessions -> computed.addAll(sessions.listStateParts());
             case FilledWindows filled -> computed.addAll(filled.listStateParts());
             case TopRows top -> {
-                return new ColumnLineage(Set.copyOf(top.columns()), partitionColumns, null, table, false); }
+                return new ColumnLineage(Set.copyOf(top.columns()), partitionColumns, null, table, false);
+            }
             case LatestRows _ -> {
                 return new ColumnLineage(computedColumns, partitionColumns, null, table, true);
             }

@@ -1,9 +1,9 @@
 package io.bullpen.dataflow.graph.fragment;
 
-import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.plan.physical.SessionGroups;
 import io.bullpen.plan.physical.TopRows;
 import java.util.ArrayList;
@@ -67,7 +67,8 @@ final class ChannelFragments {
                 || operator instanceof PhysicalOperator.WindowMerge
                 || operator instanceof PhysicalOperator.RankFilter
                 || operator instanceof TopRows
-                || operator instanceof SessionGroups || operator instanceof RunningGroups;
+                || operator instanceof SessionGroups
+                || operator instanceof RunningGroups;
     }
 
     private String nameFragment(PhysicalNode first, List<String> channelIds) {

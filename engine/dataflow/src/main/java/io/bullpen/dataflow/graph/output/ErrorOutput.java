@@ -1,14 +1,13 @@
 package io.bullpen.dataflow.graph.output;
 
-import io.bullpen.dataflow.graph.edge.ColumnLineage;
-import java.util.HashMap;
-import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.catalog.Json;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.EncodedRecords;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.edge.ColumnLineage;
+import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.SequenceLayout;
@@ -17,6 +16,7 @@ import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.expression.RowErrorListener;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

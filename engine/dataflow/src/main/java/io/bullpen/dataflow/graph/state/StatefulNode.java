@@ -80,11 +80,14 @@ public final class StatefulNode implements Operator {
             String id,
             PhysicalOperator.Stateful plan,
             NodeOutput input,
-            BatchConsumer downstream, WholeKeyOperator.Context context, GraphMemory memory,
+            BatchConsumer downstream,
+            WholeKeyOperator.Context context,
+            GraphMemory memory,
             @Nullable StatefulNode predecessor) {
         Supplier<KeyedOperator> factory = () -> switch (plan) {
             case PhysicalOperator.WindowMerge merge -> new WindowMergeOperator(merge, input.getScope(), downstream);
-            case PhysicalOperator.WholeKey keyed -> WholeKeyOperator.create(keyed, input.getScope(), downstream, context);
+            case PhysicalOperator.WholeKey keyed ->
+                WholeKeyOperator.create(keyed, input.getScope(), downstream, context);
             case PhysicalOperator.Join join -> new JoinOperator(join, input.getScope(), downstream);
             case PhysicalOperator.Over _ -> throw new IllegalArgumentException("OVER has the node of its group");
         };

@@ -1,22 +1,23 @@
 package io.bullpen.runtime.keyed.revised;
 
-import io.bullpen.plan.expression.AggregateCall;
-import io.bullpen.functions.aggregate.AggregateState;
-import io.bullpen.functions.aggregate.ArgumentRow;
-import io.bullpen.runtime.BoundColumns;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
-import io.bullpen.runtime.window.aggregate.GroupedRows;
+import io.bullpen.data.Vector;
+import io.bullpen.functions.aggregate.AggregateState;
+import io.bullpen.functions.aggregate.ArgumentRow;
+import io.bullpen.functions.aggregate.StateContext;
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.InputBinder;
-import io.bullpen.state.Memory;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.bullpen.runtime.state.OperatorState;
 import io.bullpen.runtime.state.RecordBytes;
+import io.bullpen.runtime.window.aggregate.GroupedRows;
+import io.bullpen.state.Memory;
 import io.bullpen.state.RecordTable;
-import io.bullpen.functions.aggregate.StateContext;
+import java.util.Objects;
 import java.util.function.Supplier;
-import io.bullpen.data.Vector;
+import org.jspecify.annotations.Nullable;
+
 /** A count, a sum or moments, from which any row can be subtracted. The record of a group is the stored form of its {@link AggregateState}. */
 final class InvertibleState implements RevisedState {
     private final BoundColumns inputs;

@@ -1,28 +1,29 @@
 package io.bullpen.runtime.keyed.revised;
 
-import io.bullpen.plan.expression.AggregateCall;
-import io.bullpen.plan.expression.AggregateFunction;
-import io.bullpen.functions.aggregate.AggregateState;
-import io.bullpen.functions.aggregate.ArgumentRow;
-import io.bullpen.runtime.BoundColumns;
-import io.bullpen.plan.expression.Expression;
-import io.bullpen.runtime.window.aggregate.GroupedRows;
-import io.bullpen.runtime.InputBinder;
-import io.bullpen.plan.physical.LatestRows;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import io.bullpen.state.Memory;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.bullpen.runtime.state.OperatorState;
-import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.functions.aggregate.RankedValues;
-import io.bullpen.plan.expression.SortKey;
 import io.bullpen.data.SqlType;
-import io.bullpen.functions.aggregate.StateContext;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
+import io.bullpen.functions.aggregate.AggregateState;
+import io.bullpen.functions.aggregate.ArgumentRow;
+import io.bullpen.functions.aggregate.RankedValues;
+import io.bullpen.functions.aggregate.StateContext;
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.AggregateFunction;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.SortKey;
+import io.bullpen.plan.physical.LatestRows;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.InputBinder;
+import io.bullpen.runtime.state.OperatorState;
+import io.bullpen.runtime.window.aggregate.GroupedRows;
+import io.bullpen.state.Memory;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** The values of each group, in the order of {@link Layout}. A result is the value at a rank, or follows from the distinct values. */
 final class OrderedState implements RevisedState {
     private static final int MAX_DICTIONARY_BYTES = 1 << 20;
@@ -41,9 +42,13 @@ final class OrderedState implements RevisedState {
         static @Nullable Layout of(AggregateCall call, List<SortKey> eventOrder) {
             List<Expression> inputs = call.listInputs();
             return switch (call.function()) {
-                case MIN, MAX, COUNT_DISTINCT, APPROX_COUNT_DISTINCT, PERCENTILE_CONT, PERCENTILE_DISC -> new Layout(List.of(), inputs);
+                case MIN, MAX, COUNT_DISTINCT, APPROX_COUNT_DISTINCT, PERCENTILE_CONT, PERCENTILE_DISC ->
+                    new Layout(List.of(), inputs);
                 // Among equal keys, both select the least value.
-                case ARG_MIN, ARG_MAX -> new Layout(List.of(new SortKey(inputs.getLast(), call.function() == AggregateFunction.ARG_MAX, true)), inputs);
+                case ARG_MIN, ARG_MAX ->
+                    new Layout(
+                            List.of(new SortKey(inputs.getLast(), call.function() == AggregateFunction.ARG_MAX, true)),
+                            inputs);
                 case FIRST_VALUE, LAST_VALUE -> new Layout(eventOrder, inputs);
                 case COUNT, SUM, AVG, AVG_OF_SUMS, VAR_POP, VAR_SAMP, COVAR_POP, COVAR_SAMP, CORR, REGR_SLOPE -> null;
                 case LAG, LAG_NON_NULL, EMA, VARIABLE_EMA, FIRST_NON_NULL, LAST_NON_NULL, RANK, DENSE_RANK ->
@@ -105,12 +110,15 @@ final class OrderedState implements RevisedState {
     OrderedState(Layout layout, InputBinder input) {
         this.layout = layout;
         sortKeys = layout.order().toArray(SortKey[]::new);
-        sortColumns = new BoundColumns(layout.order().stream().map(SortKey::expression).toList(), input);
+        sortColumns = new BoundColumns(
+                layout.order().stream().map(SortKey::expression).toList(), input);
         inputs = new BoundColumns(layout.inputs(), input);
         nullableKeys = new boolean[sortKeys.length];
         for (int index = 0; index < sortKeys.length; index++) {
             Expression key = sortKeys[index].expression();
-            nullableKeys[index] = !layout.inputs().contains(key) && !key.equals(LatestRows.EVENT_TIME) && !key.equals(PhysicalOperator.SEQUENCE);
+            nullableKeys[index] = !layout.inputs().contains(key)
+                    && !key.equals(LatestRows.EVENT_TIME)
+                    && !key.equals(PhysicalOperator.SEQUENCE);
         }
     }
 
@@ -136,7 +144,8 @@ final class OrderedState implements RevisedState {
 
     @Override
     public void writeResults(AggregateCall call, int[] groups, int count, Vector target) {
-        if (target.getType().kind() == TypeKind.VARCHAR && target.getDictionary().exceeds(MAX_DICTIONARY_BYTES)) {
+        if (target.getType().kind() == TypeKind.VARCHAR
+                && target.getDictionary().exceeds(MAX_DICTIONARY_BYTES)) {
             target.setDictionary(new StringDictionary());
         }
         var function = call.function().getDefinition().resultFactory().apply(call.getConstant());
@@ -147,7 +156,12 @@ final class OrderedState implements RevisedState {
                 case COUNT_DISTINCT -> target.getWords()[row] = getMultisets().countDistinctValues(group);
                 case APPROX_COUNT_DISTINCT -> function.writeResult(buildSketch(call, group), target, row);
                 case PERCENTILE_CONT, PERCENTILE_DISC -> function.writeResult(values.selectGroup(group), target, row);
-                default -> writeEnd(group, call.function() == AggregateFunction.MAX || call.function() == AggregateFunction.LAST_VALUE, target, row);
+                default ->
+                    writeEnd(
+                            group,
+                            call.function() == AggregateFunction.MAX || call.function() == AggregateFunction.LAST_VALUE,
+                            target,
+                            row);
             }
         }
     }
@@ -193,7 +207,8 @@ final class OrderedState implements RevisedState {
             boolean present = !nullableKeys[index] || Memory.getLong(address) == 0;
             address += nullableKeys[index] ? Long.BYTES : 0;
             if (present) {
-                address = WordEncoder.skipValue(address, sortKeys[index].expression().type(), sortKeys[index].descending());
+                address = WordEncoder.skipValue(
+                        address, sortKeys[index].expression().type(), sortKeys[index].descending());
             }
         }
         WordEncoder.readValue(address, target, row);
@@ -201,7 +216,10 @@ final class OrderedState implements RevisedState {
 
     /** The values are registers with their ranks, so their number is bounded. */
     private AggregateState buildSketch(AggregateCall call, int group) {
-        AggregateState sketch = call.function().getDefinition().stateFactory().apply(new StateContext(List.of(), 0, /* bounded= */ false));
+        AggregateState sketch = call.function()
+                .getDefinition()
+                .stateFactory()
+                .apply(new StateContext(List.of(), 0, /* bounded= */ false));
         var row = new ArgumentRow();
         getMultisets().visitValues(group, address -> {
             row.setFirst(0, Memory.getLong(address));

@@ -1,14 +1,15 @@
 package io.bullpen.runtime.keyed.revised;
 
+import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateCall;
-import java.util.ArrayList;
-import io.bullpen.runtime.window.aggregate.GroupedRows;
+import io.bullpen.plan.expression.SortKey;
 import io.bullpen.runtime.InputBinder;
-import java.util.List;
 import io.bullpen.runtime.state.OperatorState;
 import io.bullpen.runtime.state.RowFormat;
-import io.bullpen.plan.expression.SortKey;
-import io.bullpen.data.Vector;
+import io.bullpen.runtime.window.aggregate.GroupedRows;
+import java.util.ArrayList;
+import java.util.List;
+
 /** The state of a list of calls, for groups whose rows can be retracted. A group is a key ID. */
 public final class RevisedAggregates {
     private final List<AggregateCall> calls;
@@ -25,7 +26,9 @@ public final class RevisedAggregates {
         List<RowFormat.Field> fields = new ArrayList<>();
         for (AggregateCall call : calls) {
             OrderedState.Layout layout = OrderedState.Layout.of(call, eventOrder);
-            Object stateKey = layout != null ? layout : List.of(call.function().getDefinition().stateFactory(), call.listInputs());
+            Object stateKey = layout != null
+                    ? layout
+                    : List.of(call.function().getDefinition().stateFactory(), call.listInputs());
             if (!stateKeys.contains(stateKey)) {
                 stateKeys.add(stateKey);
                 states.add(layout != null ? new OrderedState(layout, input) : new InvertibleState(call, input));

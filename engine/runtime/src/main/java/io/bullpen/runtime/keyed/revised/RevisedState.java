@@ -1,13 +1,14 @@
 package io.bullpen.runtime.keyed.revised;
 
-import io.bullpen.plan.expression.AggregateCall;
-import io.bullpen.functions.aggregate.ArgumentDomain;
-import io.bullpen.runtime.window.aggregate.GroupedRows;
-import io.bullpen.runtime.state.OperatorState;
-import io.bullpen.functions.aggregate.StateContext;
 import io.bullpen.data.StringDictionary;
-import io.bullpen.runtime.state.ValueDomain;
 import io.bullpen.data.Vector;
+import io.bullpen.functions.aggregate.ArgumentDomain;
+import io.bullpen.functions.aggregate.StateContext;
+import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.runtime.state.OperatorState;
+import io.bullpen.runtime.state.ValueDomain;
+import io.bullpen.runtime.window.aggregate.GroupedRows;
+
 /** The state of all groups for the calls that have the same inputs and need the same of them. A group is a key ID. */
 interface RevisedState {
     /** Opens the structures, whose names begin with {@code name}. */
@@ -27,7 +28,9 @@ interface RevisedState {
     /** Returns what the {@link AggregateState}s of {@code call} share. They hold no strings. */
     static StateContext createContext(AggregateCall call) {
         return new StateContext(
-                call.listInputs().stream().<ArgumentDomain>map(input -> new ValueDomain(input.type(), new StringDictionary())).toList(),
+                call.listInputs().stream()
+                        .<ArgumentDomain>map(input -> new ValueDomain(input.type(), new StringDictionary()))
+                        .toList(),
                 call.getConstant(),
                 /* bounded= */ false);
     }

@@ -1,10 +1,11 @@
 package io.bullpen.runtime.keyed.revised;
 
+import io.bullpen.runtime.state.OperatorState;
+import io.bullpen.state.Memory;
+import io.bullpen.state.RecordTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.LongConsumer;
-import io.bullpen.state.Memory;
-import io.bullpen.runtime.state.OperatorState;
-import io.bullpen.state.RecordTable;
+
 /**
  * A sorted multiset of word sequences per key ID, each as a B+ tree whose nodes are records. So a change reads and rewrites only the
  * nodes on its path, and a checkpoint has only those. No value may be a prefix of another. A node is removed when it is empty, and never merged.
@@ -110,7 +111,9 @@ final class SortedMultisets {
 
     private void visitSubtree(long node, LongConsumer visitor) {
         int prefixBytes = getPrefixBytes(node);
-        for (long entry = node + HEADER_BYTES; entry < node + getUsedBytes(node); entry += getEntryBytes(entry, prefixBytes)) {
+        for (long entry = node + HEADER_BYTES;
+                entry < node + getUsedBytes(node);
+                entry += getEntryBytes(entry, prefixBytes)) {
             if (getLevel(node) == 0) {
                 visitor.accept(entry + prefixBytes);
             } else {
@@ -122,7 +125,9 @@ final class SortedMultisets {
     private void removeSubtree(RecordTable table, int id) {
         long node = table.readRecord(id);
         int level = getLevel(node);
-        for (long entry = node + HEADER_BYTES; level > 0 && entry < node + getUsedBytes(node); entry += getEntryBytes(entry, getPrefixBytes(node))) {
+        for (long entry = node + HEADER_BYTES;
+                level > 0 && entry < node + getUsedBytes(node);
+                entry += getEntryBytes(entry, getPrefixBytes(node))) {
             if (level == 1) {
                 nodes.removeRecord(getChild(entry));
             } else {
@@ -134,7 +139,9 @@ final class SortedMultisets {
 
     private void copySubtree(SortedMultisets source, long sourceNode, long node) {
         Memory.copyBytes(sourceNode, node, getUsedBytes(sourceNode));
-        for (long entry = node + HEADER_BYTES; getLevel(node) > 0 && entry < node + getUsedBytes(node); entry += getEntryBytes(entry, getPrefixBytes(node))) {
+        for (long entry = node + HEADER_BYTES;
+                getLevel(node) > 0 && entry < node + getUsedBytes(node);
+                entry += getEntryBytes(entry, getPrefixBytes(node))) {
             long sourceChild = source.nodes.readRecord(getChild(entry));
             int child = nodes.addRecord(getUsedBytes(sourceChild));
             Memory.putLong(entry + Long.BYTES, child);
@@ -159,7 +166,9 @@ final class SortedMultisets {
         long end = node + getUsedBytes(node);
         long entry = node + HEADER_BYTES;
         int order = 1;
-        for (; entry < end && (order = compareValue(entry + Long.BYTES)) > 0; entry += getEntryBytes(entry, Long.BYTES)) {
+        for (;
+                entry < end && (order = compareValue(entry + Long.BYTES)) > 0;
+                entry += getEntryBytes(entry, Long.BYTES)) {
             // The loop stops at the first value that is not less.
         }
         newSibling = NO_NODE;
@@ -244,7 +253,8 @@ final class SortedMultisets {
         long entry = insertEntry(table, id, node, offset, (2 + length) * Long.BYTES);
         Memory.putLong(entry, sumCounts(child) << LENGTH_BITS | length);
         Memory.putLong(entry + Long.BYTES, childId);
-        Memory.copyBytes(child + HEADER_BYTES + getPrefixBytes(child), entry + 2 * Long.BYTES, (long) length * Long.BYTES);
+        Memory.copyBytes(
+                child + HEADER_BYTES + getPrefixBytes(child), entry + 2 * Long.BYTES, (long) length * Long.BYTES);
     }
 
     /** Sets {@link #newSibling}. After values have been {@code appended}, the node stays full, because it will get no more. */
@@ -261,7 +271,8 @@ final class SortedMultisets {
             keptBytes += getEntryBytes(node + keptBytes, getPrefixBytes(node));
         }
         int movedBytes = getUsedBytes(node) - keptBytes;
-        newSibling = nodes.addRecord(appended ? Math.min(getUsedBytes(node), MAX_NODE_BYTES + movedBytes) : HEADER_BYTES + movedBytes);
+        newSibling = nodes.addRecord(
+                appended ? Math.min(getUsedBytes(node), MAX_NODE_BYTES + movedBytes) : HEADER_BYTES + movedBytes);
         long sibling = nodes.writeRecord(newSibling, 0);
         setUsage(sibling, HEADER_BYTES + movedBytes, entryCount - keptCount);
         Memory.putShort(sibling + LEVEL_OFFSET, (short) getLevel(node));
@@ -284,7 +295,9 @@ final class SortedMultisets {
 
     private static long sumCounts(long node) {
         long count = 0;
-        for (long entry = node + HEADER_BYTES; entry < node + getUsedBytes(node); entry += getEntryBytes(entry, getPrefixBytes(node))) {
+        for (long entry = node + HEADER_BYTES;
+                entry < node + getUsedBytes(node);
+                entry += getEntryBytes(entry, getPrefixBytes(node))) {
             count += getCount(entry);
         }
         return count;

@@ -2,13 +2,14 @@ package io.bullpen.runtime.keyed.revised;
 
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Decimals;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import io.bullpen.state.Memory;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.data.VectorRows;
+import io.bullpen.state.Memory;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
 /** Encodes values as words whose lexicographic signed order is the order of the values. No encoded value is a prefix of another. */
 final class WordEncoder {
     private WordEncoder() {}
