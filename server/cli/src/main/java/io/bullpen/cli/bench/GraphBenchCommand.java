@@ -93,6 +93,9 @@ public final class GraphBenchCommand implements Callable<Integer> {
     @Option(names = "--seed", description = "Seed of the trades.")
     private long seed = 1;
 
+    @Option(names = "--export", paramLabel = "DIRECTORY", description = "Write events.tsv and each query's row count, for another engine.")
+    private @Nullable Path exportDirectory;
+
     @Override
     public Integer call() throws IOException {
         if (workerCount < 1 || threadCount < 1 || batchStepCount < 1) {
@@ -123,7 +126,7 @@ public final class GraphBenchCommand implements Callable<Integer> {
                 startTimeCount,
                 cohortCount,
                 seed);
-        new GraphBenchmark(settings).runWorkload(command.commandLine().getOut());
+        new GraphBenchmark(settings).runWorkload(command.commandLine().getOut(), exportDirectory);
         return 0;
     }
 }

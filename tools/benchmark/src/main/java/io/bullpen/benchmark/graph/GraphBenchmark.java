@@ -1,5 +1,7 @@
 package io.bullpen.benchmark.graph;
 
+import java.util.Arrays;
+import java.nio.file.Files;
 import io.bullpen.benchmark.Workload;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
@@ -62,12 +64,16 @@ public final class GraphBenchmark {
             int cohortCount,
             long seed) {}
 
+    private interface StepConsumer {
+        void acceptStep(long endMillis, ByteWriter[] partitions) throws IOException;
+    }
+
     public GraphBenchmark(Settings settings) {
         this.settings = settings;
     }
 
-    /** Runs every step, and prints the report to {@code out}. */
-    public void runWorkload(PrintWriter out) throws IOException {
+    /** Runs every step, and prints the report to {@code out}. {@code exportDirectory} receives the events and each query's row count. */
+    public void runWorkload(PrintWriter out, @Nullable Path exportDirectory) throws IOException {
         Workload files = Workload.readDirectory(
                 settings.directory(),
                 settings.queryFile(),
@@ -96,8 +102,15 @@ public final class GraphBenchmark {
         PlanChoices choices = settings.splitsKeys() ? revised : revised.withKeySplits(List.of());
         printPlanSummary(out, workload.buildPlan(Long.MAX_VALUE, choices));
         try (GraphTasks tasks = new GraphTasks(workload, choices, settings, toTimeNanos(0))) {
-            runSteps(workload, tasks, createFeed(stream, settings.seed()))
-                    .printReport(out, (double) settings.rate() * settings.measuredSeconds());
+            GraphTotals warmUp = new GraphTotals();
+            GraphTotals measured = new GraphTotals();
+            generateSteps(stream, (millis, partitions) -> addStep(workload, tasks, millis, partitions, millis > TimeUnit.SECONDS.toMillis(settings.warmUpSeconds()) ? measured : warmUp));
+            measured.printReport(out, (double) settings.rate() * settings.measuredSeconds());
+            if (exportDirectory != null) {
+                exportEvents(stream, workload, Files.createDirectories(exportDirectory));
+                Files.write(exportDirectory.resolve("row-counts.tsv"), workload.queries().stream()
+                        .map(query -> query.name() + "\t" + (warmUp.countRows(query.id()) + measured.countRows(query.id()))).toList());
+            }
             out.println(rebuildCount + " rebuilds to divide a shard among threads");
             printMemory(out, tasks);
         }
@@ -143,19 +156,25 @@ public final class GraphBenchmark {
                 toTimeNanos(0));
     }
 
-    private GraphTotals runSteps(PlannedWorkload workload, GraphTasks tasks, MemoryFeed feed) {
+    /** Generates the events again, so that writing them does not disturb the measurement. */
+    private void exportEvents(StreamModel stream, PlannedWorkload workload, Path directory) throws IOException {
+        try (var export = new EventExport(workload.stream(), directory.resolve("events.tsv"))) {
+            generateSteps(stream, (_, partitions) -> export.writeStep(partitions));
+        }
+    }
+
+    private void generateSteps(StreamModel stream, StepConsumer consumer) throws IOException {
+        MemoryFeed feed = createFeed(stream, settings.seed());
         ByteWriter[] partitions = Stream.generate(ByteWriter::new)
                 .limit(Destination.DEFAULT.partitionCount())
                 .toArray(ByteWriter[]::new);
-        GraphTotals measured = new GraphTotals();
         for (long millis = 1; millis <= getDuration().toMillis(); millis++) {
             feed.writeMillisecond(partitions);
             if (millis % settings.stepMillis() == 0) {
-                boolean warm = millis > TimeUnit.SECONDS.toMillis(settings.warmUpSeconds());
-                addStep(workload, tasks, millis, partitions, warm ? measured : new GraphTotals());
+                consumer.acceptStep(millis, partitions);
+                Arrays.stream(partitions).forEach(records -> records.setLength(0));
             }
         }
-        return measured;
     }
 
     private void addStep(

@@ -98,7 +98,6 @@ final class GraphTasks implements AutoCloseable {
         for (int partition = 0; partition < partitions.length; partition++) {
             sources.get(getReaderTask(partition, graphs.size()))
                     .decodeRecords(partition, partitions[partition].toSlice());
-            partitions[partition].setLength(0);
         }
         pendingSteps.add(step);
     }

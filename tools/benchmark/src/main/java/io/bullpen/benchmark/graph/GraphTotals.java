@@ -22,6 +22,7 @@ final class GraphTotals {
     private final LongSummaryStatistics checkpointBytes = new LongSummaryStatistics();
     private final Map<Integer, Long> rowCountsByTask = new HashMap<>();
     private final Map<Integer, Long> cpuNanosByTask = new TreeMap<>();
+    private final Map<Integer, Long> rowCountsByQuery = new HashMap<>();
     private long elapsedNanos;
     private long exchangeBytes;
     private long resultCount;
@@ -57,6 +58,7 @@ final class GraphTotals {
                 output.messages().stream().mapToLong(StageMessage::getByteCount).sum();
         for (OutputChunk chunk : output.takeChunks()) {
             resultCount += chunk.rowCount();
+            rowCountsByQuery.merge(chunk.queryId(), (long) chunk.rowCount(), Long::sum);
             ByteReader records = new ByteReader(chunk.records());
             while (records.getRemaining() > 0) {
                 ByteSlice body = records.readBytes(records.readInt());
@@ -64,6 +66,10 @@ final class GraphTotals {
                         chunk.queryId() + Hashing.hashBytes(body.array(), body.offset(), body.length()));
             }
         }
+    }
+
+    long countRows(int queryId) {
+        return rowCountsByQuery.getOrDefault(queryId, 0L);
     }
 
     void printReport(PrintWriter out, double eventCount) {
