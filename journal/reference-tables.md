@@ -57,6 +57,9 @@ The leader reads the topic, and records each batch as an ordinary change with it
 | Compaction removed a tombstone before it was read | When unread offsets are missing, delete the rows whose keys the topic lacks | A reload, which would show old values until it ends |
 | A statement restarts if any table's rows change | A table with a topic is exempt, in both directions | One queue for both, which a slow statement would block |
 
+With the whole cluster on 3 cores of a busy machine, `CREATE TABLE` read 2 million JSON rows in 17 s. The table then took 5,000 changes a second, a tenth of them tombstones, beside a join of 5,000 events a second.
+A change was visible after 0.19 s in the median and 1.2 s at most, and the output equalled the reference. That is one run of 30 s.
+
 ## Changes at a stated time
 
 Versions are ranges of one append-only storage. A future change in it would make every earlier change copy the table, all day before a split. `ChangeSchedule` keeps such changes beside the storage, and the first

@@ -93,7 +93,10 @@ public final class GraphBenchCommand implements Callable<Integer> {
     @Option(names = "--seed", description = "Seed of the trades.")
     private long seed = 1;
 
-    @Option(names = "--export", paramLabel = "DIRECTORY", description = "Write events.tsv and each query's row count, for another engine.")
+    @Option(
+            names = "--export",
+            paramLabel = "DIRECTORY",
+            description = "Write events.tsv and each query's row count, for another engine.")
     private @Nullable Path exportDirectory;
 
     @Override

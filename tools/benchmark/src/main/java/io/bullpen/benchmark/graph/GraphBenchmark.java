@@ -1,7 +1,5 @@
 package io.bullpen.benchmark.graph;
 
-import java.util.Arrays;
-import java.nio.file.Files;
 import io.bullpen.benchmark.Workload;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Position;
@@ -21,8 +19,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -104,12 +104,23 @@ public final class GraphBenchmark {
         try (GraphTasks tasks = new GraphTasks(workload, choices, settings, toTimeNanos(0))) {
             GraphTotals warmUp = new GraphTotals();
             GraphTotals measured = new GraphTotals();
-            generateSteps(stream, (millis, partitions) -> addStep(workload, tasks, millis, partitions, millis > TimeUnit.SECONDS.toMillis(settings.warmUpSeconds()) ? measured : warmUp));
+            generateSteps(
+                    stream,
+                    (millis, partitions) -> addStep(
+                            workload,
+                            tasks,
+                            millis,
+                            partitions,
+                            millis > TimeUnit.SECONDS.toMillis(settings.warmUpSeconds()) ? measured : warmUp));
             measured.printReport(out, (double) settings.rate() * settings.measuredSeconds());
             if (exportDirectory != null) {
                 exportEvents(stream, workload, Files.createDirectories(exportDirectory));
-                Files.write(exportDirectory.resolve("row-counts.tsv"), workload.queries().stream()
-                        .map(query -> query.name() + "\t" + (warmUp.countRows(query.id()) + measured.countRows(query.id()))).toList());
+                Files.write(
+                        exportDirectory.resolve("row-counts.tsv"),
+                        workload.queries().stream()
+                                .map(query -> query.name() + "\t"
+                                        + (warmUp.countRows(query.id()) + measured.countRows(query.id())))
+                                .toList());
             }
             out.println(rebuildCount + " rebuilds to divide a shard among threads");
             printMemory(out, tasks);
