@@ -85,8 +85,7 @@ public final class EntryLog extends PagedStructure {
             tailWritable = true;
         }
         long position = (page.index << MAX_PAGE_SHIFT) + page.length;
-        page.length += size;
-        page.liveBytes += size;
+        page.appendEntry(size);
         liveBytes += size;
         endPosition = (page.index << MAX_PAGE_SHIFT) + Math.min(page.length, MAX_PAGE_BYTES);
         if (page.length >= MAX_PAGE_BYTES) {
@@ -149,7 +148,7 @@ public final class EntryLog extends PagedStructure {
     public void discardEntry(long position, int byteCount) {
         space.acquire();
         StatePage page = getPage(position >>> MAX_PAGE_SHIFT);
-        page.noteDiscardedRange((int) position & OFFSET_MASK, Memory.alignSize(byteCount));
+        page.noteDiscardedEntry((int) position & OFFSET_MASK, Memory.alignSize(byteCount));
         discardBytes(page, Memory.alignSize(byteCount));
     }
 
@@ -164,8 +163,11 @@ public final class EntryLog extends PagedStructure {
     }
 
     @Override
-    boolean isLongLived(StatePage page) {
-        return page != tail && !name.endsWith(RecordTable.JOURNAL_SUFFIX);
+    FileGroup chooseFileGroup(StatePage page) {
+        if (name.endsWith(RecordTable.JOURNAL_SUFFIX)) {
+            return FileGroup.READ_AT_RESTORE;
+        }
+        return page == tail ? FileGroup.SHORT_LIVED : FileGroup.LONG_LIVED;
     }
 
     @Override

@@ -1,10 +1,10 @@
 package io.bullpen.state;
 
 import io.bullpen.data.ByteSlice;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -26,8 +26,11 @@ public final class PageFile {
     private volatile boolean retired;
     private int frozenBytes;
 
-    /** The first {@code length} bytes of {@code page}, which never change, and the offset and length of each discarded range in them. */
-    private record Extent(StatePage page, int length, IntList discardedRanges) {}
+    /** The size of all pages, once they have been taken or loaded. */
+    private volatile int length;
+
+    /** The first {@code length} bytes of {@code page}, which never change. */
+    private record Extent(StatePage page, int length, PageLayout layout) {}
 
     /** Where a checkpoint has the first {@code length} bytes of a page. */
     record Location(PageFile file, int offset, int length) {}
@@ -47,9 +50,9 @@ public final class PageFile {
         return liveBytes.getAndSet(0);
     }
 
-    /** Returns the bytes of the pages that still exist, and that no later file has. */
-    public long getReferencedBytes() {
-        return referencedBytes.get();
+    /** Returns the fraction of the file whose pages still exist, and are in no later file. It is 1 until a restored file is loaded. */
+    public double getReferencedFraction() {
+        return length == 0 ? 1 : (double) referencedBytes.get() / length;
     }
 
     /** Returns true until the contents of a new file have been taken or released. */
@@ -57,24 +60,37 @@ public final class PageFile {
         return !frozenPages.isEmpty();
     }
 
-    /** Returns the contents of a frozen file, and releases its pages. Most garbage is zeros there, which compression removes. */
+    /** Returns the contents of a frozen file, and releases its pages. */
     public synchronized ByteSlice takeBytes() {
         if (frozenPages.isEmpty()) {
             throw new IllegalStateException("the pages of file %d have been released".formatted(number));
         }
-        byte[] bytes = new byte[frozenBytes];
+        length = frozenBytes;
+        byte[] bytes = new byte[length];
         int offset = 0;
         for (Extent extent : frozenPages) {
             extent.page().copyBytes(0, new ByteSlice(bytes, offset, extent.length()));
-            IntList ranges = extent.discardedRanges();
-            for (int i = 0; i < ranges.size(); i += 2) {
-                int start = offset + ranges.getInt(i);
-                Arrays.fill(bytes, start, start + ranges.getInt(i + 1), (byte) 0);
-            }
             offset += extent.length();
         }
         releasePages();
         return ByteSlice.of(bytes);
+    }
+
+    /** Is {@link #takeBytes} in the form that {@link PageFileCodec#decompressPages} reads. It takes a few milliseconds per MB. */
+    public ByteSlice takeCompressedBytes() {
+        List<Extent> extents;
+        byte[] pages;
+        synchronized (this) {
+            extents = List.copyOf(frozenPages);
+            pages = takeBytes().array();
+        }
+        PageFileCodec codec = new PageFileCodec();
+        Map<PagedStructure, Integer> structureNumbers = new HashMap<>();
+        for (Extent extent : extents) {
+            int structureNumber = structureNumbers.computeIfAbsent(extent.page().owner, _ -> structureNumbers.size());
+            codec.addPage(structureNumber, extent.length(), extent.layout());
+        }
+        return codec.compressPages(pages);
     }
 
     /** Lets the store free the pages of a frozen file. */
@@ -108,6 +124,7 @@ public final class PageFile {
         synchronized (this) {
             restoredPages.forEach(page -> page.fill(contents));
             restoredPages.clear();
+            length = contents.length();
         }
         store.evictPages();
     }
@@ -130,7 +147,7 @@ public final class PageFile {
             store.setFrozen(this, true);
         }
         page.retain();
-        frozenPages.add(new Extent(page, page.length, page.takeDiscardedRanges()));
+        frozenPages.add(new Extent(page, page.length, page.layout.takeLists()));
         frozenBytes += page.length;
         return new Location(this, frozenBytes - page.length, page.length);
     }

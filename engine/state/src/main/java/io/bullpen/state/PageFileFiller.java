@@ -1,6 +1,8 @@
 package io.bullpen.state;
 
-import org.jspecify.annotations.Nullable;
+import io.bullpen.state.PagedStructure.FileGroup;
+import java.util.EnumMap;
+import java.util.Map;
 
 /**
  * Assigns frozen pages to new files. A file takes pages until it is full or its upload begins, so the freezers of one checkpoint
@@ -13,23 +15,18 @@ final class PageFileFiller {
     private static final int MIN_FILE_BYTES = 1 << 20;
 
     private final StateStore store;
-    private @Nullable PageFile longLivedFile;
-    private @Nullable PageFile shortLivedFile;
+    private final Map<FileGroup, PageFile> openFiles = new EnumMap<>(FileGroup.class);
 
     PageFileFiller(StateStore store) {
         this.store = store;
     }
 
-    synchronized PageFile.Location addPage(StatePage page, boolean longLived) {
-        PageFile file = longLived ? longLivedFile : shortLivedFile;
+    synchronized PageFile.Location addPage(StatePage page, FileGroup group) {
+        PageFile file = openFiles.get(group);
         int maxFileBytes = Math.max(MIN_FILE_BYTES, MAX_FILE_PAGES * store.getMaxPageBytes());
         if (file == null || !file.isFrozen() || file.getFrozenBytes() + page.length > maxFileBytes) {
             file = store.createPageFile();
-        }
-        if (longLived) {
-            longLivedFile = file;
-        } else {
-            shortLivedFile = file;
+            openFiles.put(group, file);
         }
         return file.freezePage(page);
     }

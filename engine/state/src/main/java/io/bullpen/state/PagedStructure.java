@@ -22,6 +22,16 @@ public abstract sealed class PagedStructure permits RecordTable, RecordArray, En
         LOG
     }
 
+    /** Pages of one group share files. */
+    enum FileGroup {
+        /** Journals and keys, without which no step can start. */
+        READ_AT_RESTORE,
+
+        /** Pages that will probably be superseded within a few checkpoints. */
+        SHORT_LIVED,
+        LONG_LIVED
+    }
+
     PagedStructure(StateSpace space, String name) {
         this.space = space;
         this.name = name;
@@ -55,9 +65,9 @@ public abstract sealed class PagedStructure permits RecordTable, RecordArray, En
     /** Precedes the freezing of all pages. It may append to logs. */
     void prepareFreeze() {}
 
-    /** Returns false if {@code page}, which is new, will probably be superseded within a few checkpoints. */
-    boolean isLongLived(StatePage page) {
-        return false;
+    /** Returns the files to which {@code page} belongs when it is stored for the first time. */
+    FileGroup chooseFileGroup(StatePage page) {
+        return FileGroup.SHORT_LIVED;
     }
 
     /** Writes what the structure needs beside its pages. */

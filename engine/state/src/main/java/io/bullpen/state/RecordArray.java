@@ -236,6 +236,7 @@ public final class RecordArray extends PagedStructure {
         long address = page.map(/* writable= */ true);
         page.length = length;
         page.liveBytes = length;
+        page.layout.addEntry(recordBytes);
         int copiedBytes = 0;
         if (previous != null) {
             copiedBytes = previous.length;

@@ -1,42 +1,67 @@
 package io.bullpen.state;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One word per ID of a {@link RecordTable}, in a frame that is never evicted. A checkpoint has a journal of it: the words that
- * have changed are appended, until that would make the journal twice as large as a new one with all words.
+ * One word per ID of a {@link RecordTable}, in a frame that is never evicted. A checkpoint has its {@link DirectoryJournal}.
  *
  * <pre>
- * journal entry: | byte count: int64 | groups |
- * group:         | first ID / 64: int64 | bitmap of 64 IDs: int64 | the word of each ID in the bitmap: int64 |
+ * word:     | number of the page: 24 bits | size / 8: 27 bits | offset / 8: 13 bits |     0 for no record
+ * position: | number of the page | offset: 16 bits |
  * </pre>
  */
 final class RecordDirectory {
-    private static final int GROUPS_PER_ENTRY = 16;
-    private static final int GROUP_HEADER_BYTES = 2 * Long.BYTES;
+    private static final int OFFSET_BITS = 13;
+    private static final int PAGE_SHIFT = 40;
+    static final int MAX_PAGE_COUNT = 1 << (Long.SIZE - PAGE_SHIFT);
     private static final int MAX_ID_COUNT = 1 << 27;
 
     private final StateSpace space;
-    private final EntryLog journal;
+
+    /** Is null in a space that no checkpoint has. */
+    private final @Nullable DirectoryJournal journal;
+
     private long address = Memory.ZEROS;
 
     /** A multiple of 64. One more word follows, and is 0. */
     private int capacity;
 
-    private long[] changedIds = {};
+    private int wordCount;
 
-    /** Reads the words that {@code journal} has. */
-    RecordDirectory(StateSpace space, EntryLog journal) {
+    /** Reads the words that {@code journalLog} has. */
+    RecordDirectory(StateSpace space, EntryLog journalLog) {
         this.space = space;
-        this.journal = journal;
-        for (long position = journal.getFirstPosition(); position != journal.getEndPosition(); ) {
-            long entryAddress = journal.getAddress(position);
-            int byteCount = (int) Memory.getLong(entryAddress);
-            readGroups(entryAddress + Long.BYTES, entryAddress + byteCount);
-            position = journal.getNextPosition(position, byteCount);
+        journal = space.stored ? new DirectoryJournal(this, journalLog) : null;
+        if (journal != null) {
+            journal.readWords();
         }
+    }
+
+    static long toWord(long position, int size) {
+        return position >>> PagedStructure.MAX_PAGE_SHIFT << PAGE_SHIFT
+                | (long) size << (OFFSET_BITS - 3)
+                | (position & (PagedStructure.MAX_PAGE_BYTES - 1)) >> 3;
+    }
+
+    static long getPosition(long word) {
+        return (long) getPageNumber(word) << PagedStructure.MAX_PAGE_SHIFT | getOffset(word);
+    }
+
+    static int getPageNumber(long word) {
+        return (int) (word >>> PAGE_SHIFT);
+    }
+
+    static int getOffset(long word) {
+        return ((int) word & ((1 << OFFSET_BITS) - 1)) << 3;
+    }
+
+    static int getSize(long word) {
+        return (int) ((word & ((1L << PAGE_SHIFT) - 1)) >>> OFFSET_BITS) << 3;
+    }
+
+    /** Returns the number of words that are not 0. */
+    int countWords() {
+        return wordCount;
     }
 
     int getCapacity() {
@@ -54,28 +79,25 @@ final class RecordDirectory {
     }
 
     void setWord(int id, long word) {
+        putWord(id, word);
+        if (journal != null) {
+            journal.addChange(id);
+        }
+    }
+
+    /** Is {@link #setWord} for a word that the journal has. */
+    void putWord(int id, long word) {
         if (id >= capacity) {
             grow(id);
         }
-        changedIds[id >> 6] |= 1L << id;
+        wordCount += (word == 0 ? 0 : 1) - (getWord(id) == 0 ? 0 : 1);
         Memory.putLong(address + (long) id * Long.BYTES, word);
     }
 
-    /** Brings the journal up to date. {@code wordCount} words are not 0. */
-    void writeJournal(int wordCount) {
-        int groupCount = capacity / Long.SIZE;
-        long changedBytes = countBytes(0, groupCount);
-        if (changedBytes == 0) {
-            return;
-        }
-        long completeBytes =
-                (long) wordCount * Long.BYTES + (long) Math.min(wordCount, groupCount) * GROUP_HEADER_BYTES;
-        if (journal.getLiveBytes() + changedBytes > 2 * completeBytes || 2 * changedBytes > completeBytes) {
-            journal.discardBefore(journal.getEndPosition());
-            Arrays.setAll(changedIds, group -> group < groupCount ? findPresentIds(group) : 0);
-        }
-        for (int start = 0; start < groupCount; start += GROUPS_PER_ENTRY) {
-            writeGroups(start, Math.min(start + GROUPS_PER_ENTRY, groupCount));
+    /** Brings the journal up to date. */
+    void writeJournal() {
+        if (journal != null) {
+            journal.appendChanges();
         }
     }
 
@@ -99,48 +121,6 @@ final class RecordDirectory {
         capacity = 0;
     }
 
-    private long countBytes(int startGroup, int endGroup) {
-        long byteCount = 0;
-        for (int group = startGroup; group < endGroup; group++) {
-            long bitmap = changedIds[group];
-            byteCount += bitmap == 0 ? 0 : GROUP_HEADER_BYTES + (long) Long.bitCount(bitmap) * Long.BYTES;
-        }
-        return byteCount;
-    }
-
-    private void writeGroups(int startGroup, int endGroup) {
-        int byteCount = Long.BYTES + (int) countBytes(startGroup, endGroup);
-        if (byteCount == Long.BYTES) {
-            return;
-        }
-        long target = journal.getAddress(journal.appendEntry(byteCount));
-        Memory.putLong(target, byteCount);
-        target += Long.BYTES;
-        for (int group = startGroup; group < endGroup; group++) {
-            long bitmap = changedIds[group];
-            if (bitmap != 0) {
-                Memory.putLong(target, group);
-                Memory.putLong(target + Long.BYTES, bitmap);
-                target += GROUP_HEADER_BYTES;
-            }
-            for (; bitmap != 0; bitmap &= bitmap - 1, target += Long.BYTES) {
-                Memory.putLong(target, getWord(group * Long.SIZE + Long.numberOfTrailingZeros(bitmap)));
-            }
-            changedIds[group] = 0;
-        }
-    }
-
-    private void readGroups(long start, long end) {
-        for (long source = start; source < end; ) {
-            int group = (int) Memory.getLong(source);
-            long bitmap = Memory.getLong(source + Long.BYTES);
-            for (source += GROUP_HEADER_BYTES; bitmap != 0; bitmap &= bitmap - 1, source += Long.BYTES) {
-                setWord(group * Long.SIZE + Long.numberOfTrailingZeros(bitmap), Memory.getLong(source));
-            }
-            changedIds[group] = 0;
-        }
-    }
-
     private void grow(int id) {
         if (id >= MAX_ID_COUNT) {
             throw new MemoryExhaustedException(
@@ -155,6 +135,5 @@ final class RecordDirectory {
         freeWords();
         address = newAddress;
         capacity = (frameBytes / Long.BYTES - 1) & -Long.SIZE;
-        changedIds = LongArrays.ensureCapacity(changedIds, capacity / Long.SIZE);
     }
 }

@@ -1,5 +1,10 @@
 package io.bullpen.state;
 
+import static io.bullpen.state.RecordDirectory.MAX_PAGE_COUNT;
+import static io.bullpen.state.RecordDirectory.getOffset;
+import static io.bullpen.state.RecordDirectory.getPageNumber;
+import static io.bullpen.state.RecordDirectory.getSize;
+
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -16,15 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Records of any size by dense ID, on a hybrid log. A record changes in place while its page is in memory and in no checkpoint.
  * Otherwise its next write first moves it to the tail. So a checkpoint has only the changed records, and the hot ones gather in
  * few pages. Sizes are rounded up to 8 bytes. A write makes the addresses at which that record was read before stale.
- *
- * <pre>
- * word of the directory: | number of the page: 24 bits | size / 8: 27 bits | offset / 8: 13 bits |     0 for no record
- * </pre>
  */
 public final class RecordTable extends PagedStructure {
-    private static final int OFFSET_BITS = 13;
-    private static final int PAGE_SHIFT = 40;
-    private static final int MAX_PAGE_COUNT = 1 << (Long.SIZE - PAGE_SHIFT);
     static final String JOURNAL_SUFFIX = "\0journal";
 
     /** A read from the disk costs about as much as this many more bytes. */
@@ -56,7 +54,6 @@ public final class RecordTable extends PagedStructure {
     /** Takes the records that the cleaner moves, which have outlived their neighbors. */
     private final Tail coldTail = new Tail();
 
-    private int recordCount;
     private long liveBytes;
     private long frameBytes;
 
@@ -90,7 +87,7 @@ public final class RecordTable extends PagedStructure {
     }
 
     public int getRecordCount() {
-        return recordCount;
+        return getDirectory().countWords();
     }
 
     /** Returns 0 if {@code id} has no record. */
@@ -204,7 +201,6 @@ public final class RecordTable extends PagedStructure {
         long word = getWord(id);
         if (word != 0) {
             getDirectory().setWord(id, 0);
-            recordCount--;
             discardRecord(word);
             if (freeIds != null) {
                 freeIds.add(id);
@@ -304,18 +300,19 @@ public final class RecordTable extends PagedStructure {
         }
         Arrays.fill(writeAddresses, 0);
         if (directory != null) {
-            directory.writeJournal(recordCount);
+            directory.writeJournal();
         }
     }
 
     @Override
-    void writeFields(ByteWriter target) {
-        target.writeVarint(recordCount);
-    }
+    void writeFields(ByteWriter target) {}
 
     @Override
-    void readFields(ByteReader source) {
-        recordCount = source.readVarintAsInt();
+    void readFields(ByteReader source) {}
+
+    @Override
+    FileGroup chooseFileGroup(StatePage page) {
+        return space.isReadAtRestore() ? FileGroup.READ_AT_RESTORE : FileGroup.SHORT_LIVED;
     }
 
     @Override
@@ -398,14 +395,11 @@ public final class RecordTable extends PagedStructure {
                 ? tail.page
                 : allocatePage(size, tail);
         long address = mapWritable(page) + page.length;
-        getDirectory().setWord(id, page.index << PAGE_SHIFT | (long) size << (OFFSET_BITS - 3) | page.length >> 3);
-        page.length += size;
-        page.liveBytes += size;
+        getDirectory().setWord(id, RecordDirectory.toWord(page.index << MAX_PAGE_SHIFT | page.length, size));
+        page.appendEntry(size);
         liveBytes += size;
         tail.appendedBytes += size;
-        if (word == 0) {
-            recordCount++;
-        } else {
+        if (word != 0) {
             copyRecord(word, address, keptBytes, reads);
             discardRecord(word);
         }
@@ -496,7 +490,7 @@ public final class RecordTable extends PagedStructure {
     private void discardRecord(long word) {
         StatePage page = getPage(word);
         int size = getSize(word);
-        page.noteDiscardedRange(getOffset(word), size);
+        page.noteDiscardedEntry(getOffset(word), size);
         page.liveBytes -= size;
         liveBytes -= size;
         newGarbageBytes += size;
@@ -529,15 +523,4 @@ public final class RecordTable extends PagedStructure {
         return Objects.requireNonNull(pages[getPageNumber(word)]);
     }
 
-    private static int getPageNumber(long word) {
-        return (int) (word >>> PAGE_SHIFT);
-    }
-
-    private static int getOffset(long word) {
-        return ((int) word & ((1 << OFFSET_BITS) - 1)) << 3;
-    }
-
-    private static int getSize(long word) {
-        return (int) ((word & ((1L << PAGE_SHIFT) - 1)) >>> OFFSET_BITS) << 3;
-    }
 }

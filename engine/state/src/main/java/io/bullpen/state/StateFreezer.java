@@ -1,5 +1,6 @@
 package io.bullpen.state;
 
+import io.bullpen.state.PagedStructure.FileGroup;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import java.util.Collection;
@@ -116,7 +117,9 @@ public final class StateFreezer {
         }
         boolean retired = stored != null && stored.length() == page.length;
         page.frozen = true;
-        PageFile.Location location = filler.addPage(page, retired || page.owner.isLongLived(page));
+        FileGroup group = page.owner.chooseFileGroup(page);
+        PageFile.Location location =
+                filler.addPage(page, retired && group == FileGroup.SHORT_LIVED ? FileGroup.LONG_LIVED : group);
         if (incremental) {
             page.setLocation(location);
         }

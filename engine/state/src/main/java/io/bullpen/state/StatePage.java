@@ -1,8 +1,6 @@
 package io.bullpen.state;
 
 import io.bullpen.data.ByteSlice;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -17,14 +15,11 @@ final class StatePage {
     private static final long NO_FRAME = 0;
     private static final long NOT_WRITTEN = -1;
 
-    /** The note of a shorter range would take too much of the heap for what it saves. */
-    private static final int MIN_NOTED_BYTES = 64;
-
     final PagedStructure owner;
     final long index;
     final int capacity;
 
-    /** The bytes in use. Only the thread that uses the space changes this and the next four fields. */
+    /** The bytes in use. Only the thread that uses the space changes this and the next three fields. */
     int length;
 
     int liveBytes;
@@ -35,8 +30,7 @@ final class StatePage {
     /** The reads of single records since the page was last loaded. */
     int recordReadCount;
 
-    /** The offset and the length of each range that was discarded before the page was frozen. */
-    private @Nullable IntArrayList discardedRanges;
+    final PageLayout layout = new PageLayout();
 
     // The lock of the cache guards these three.
     @Nullable
@@ -73,19 +67,20 @@ final class StatePage {
         return frame != NO_FRAME;
     }
 
-    /** Notes that {@code byteCount} bytes at {@code offset} will never be read again, so that they need not be uploaded. */
-    void noteDiscardedRange(int offset, int byteCount) {
-        if (!frozen && byteCount >= MIN_NOTED_BYTES) {
-            discardedRanges = discardedRanges == null ? new IntArrayList(4) : discardedRanges;
-            discardedRanges.add(offset);
-            discardedRanges.add(byteCount);
+    /** Adds a record or an entry at {@link #length}. */
+    void appendEntry(int byteCount) {
+        length += byteCount;
+        liveBytes += byteCount;
+        if (owner.space.stored) {
+            layout.addEntry(byteCount);
         }
     }
 
-    IntList takeDiscardedRanges() {
-        IntList ranges = discardedRanges == null ? IntList.of() : discardedRanges;
-        discardedRanges = null;
-        return ranges;
+    /** Notes that an entry will never be read again, so that it need not be uploaded. */
+    void noteDiscardedEntry(int offset, int byteCount) {
+        if (!frozen && owner.space.stored) {
+            layout.discardEntry(offset, byteCount);
+        }
     }
 
     /** Returns true while only the file of a checkpoint has the bytes. */

@@ -26,6 +26,9 @@ public final class StateSpace implements AutoCloseable {
     /** Identifies the space among those of its store. */
     final int number;
 
+    /** Is false if no checkpoint will have the space. */
+    final boolean stored;
+
     private final Map<String, PagedStructure> structures = new LinkedHashMap<>();
     private final Set<String> unopenedNames = new HashSet<>();
 
@@ -40,12 +43,14 @@ public final class StateSpace implements AutoCloseable {
     private @Nullable HashIndex hashIndex;
     private boolean acquired;
     private boolean freed;
+    private boolean readAtRestore;
     private int ownerCount = 1;
     private long scratchAddress;
     private long scratchEnd;
     private long pinnedBytes;
 
-    StateSpace(StateStore store, int number) {
+    StateSpace(StateStore store, int number, boolean stored) {
+        this.stored = stored;
         this.store = store;
         this.number = number;
     }
@@ -85,6 +90,11 @@ public final class StateSpace implements AutoCloseable {
     /** Runs {@code action} when the structures are freed, on any thread. */
     public void addCloseAction(Runnable action) {
         closeActions.add(action);
+    }
+
+    /** Declares that a restore reads all tables at once, so that their pages get files of their own. */
+    public void markReadAtRestore() {
+        readAtRestore = true;
     }
 
     public boolean hasStructure(String name) {
@@ -174,6 +184,10 @@ public final class StateSpace implements AutoCloseable {
                 throw new IllegalStateException("state space %d is closed".formatted(number));
             }
         }
+    }
+
+    boolean isReadAtRestore() {
+        return readAtRestore;
     }
 
     List<PagedStructure> listStructures() {

@@ -76,10 +76,12 @@ public final class StateStore implements AutoCloseable {
     }
 
     public StateSpace createSpace() {
-        StateSpace space = new StateSpace(this, nextSpaceNumber.getAndIncrement());
-        spaces.add(space);
-        space.serveRequests();
-        return space;
+        return addSpace(/* stored= */ true);
+    }
+
+    /** Returns a space that no checkpoint will have, and that therefore prepares nothing for one. */
+    public StateSpace createTransientSpace() {
+        return addSpace(/* stored= */ false);
     }
 
     /** Evicts pages of any store until the cache has its headroom. It waits for the disk only while the cache is over its limit. */
@@ -172,6 +174,13 @@ public final class StateStore implements AutoCloseable {
         int frameBytes = cache.freeFrame(address);
         residentBytes.addAndGet(-frameBytes);
         return frameBytes;
+    }
+
+    private StateSpace addSpace(boolean stored) {
+        StateSpace space = new StateSpace(this, nextSpaceNumber.getAndIncrement(), stored);
+        spaces.add(space);
+        space.serveRequests();
+        return space;
     }
 
     private MemoryExhaustedException createExhaustion(long unwrittenBytes) {

@@ -183,7 +183,7 @@ class StateFreezerTest {
         long byteCount = 0;
         for (PageFile file : freezer.listFiles()) {
             if (file.isFrozen()) {
-                storedFiles.put(file.getNumber(), file.takeBytes());
+                storedFiles.put(file.getNumber(), PageFileCodec.decompressPages(file.takeCompressedBytes()));
                 byteCount += storedFiles.get(file.getNumber()).length();
             }
         }

@@ -6,14 +6,14 @@ import java.util.concurrent.TimeUnit;
 
 /** When and where the last checkpoint began. One checkpoint is open at a time. The sequencer and shard 0 call it from their threads. */
 public final class CheckpointTimer {
-    /** Checkpoints may upload this much per event that the next one supersedes. Each byte costs a worker and a broker about 10 ns. */
-    private static final long SUPERSEDED_BYTES_PER_EVENT = 4;
+    /** Checkpoints may upload this much per event that the next one supersedes. A compressed byte costs a worker and a broker about 20 ns. */
+    private static final long SUPERSEDED_BYTES_PER_EVENT = 2;
 
     /** This much is allowed however few events arrive. */
-    private static final long MIN_SUPERSEDED_BYTES_PER_MILLI = 2000;
+    private static final long MIN_SUPERSEDED_BYTES_PER_MILLI = 1000;
 
     /** Bounds the replay of a recovery. */
-    private static final long MAX_AFFORDABLE_INTERVAL_MILLIS = 30_000;
+    private static final long MAX_AFFORDABLE_INTERVAL_MILLIS = 15_000;
 
     /** Bounds the commits and files of a fast catch-up with little state. */
     private static final long MIN_PROGRESS_INTERVAL_MILLIS = 2000;

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.checkpoint;
 
+import io.bullpen.state.PageFileCodec;
 import io.bullpen.catalog.Checkpoint.StateFile;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.Scope;
@@ -87,7 +88,7 @@ final class PageFetcher {
         synchronized (fetchLocks.computeIfAbsent(file, _ -> new Object())) {
             if (file.hasMissingPages()) {
                 ByteSlice contents = reader.readBytesBlocking(Objects.requireNonNull(storedFiles.get(file)));
-                file.loadPages(contents);
+                file.loadPages(PageFileCodec.decompressPages(contents));
             }
         }
     }

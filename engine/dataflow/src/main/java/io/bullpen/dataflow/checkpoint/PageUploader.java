@@ -89,7 +89,7 @@ final class PageUploader {
     /** A blob store takes no results, and needs many requests in flight. */
     private CompletableFuture<StateFile> writePageFile(CheckpointWriter.Target target, PageFile file) {
         Supplier<CompletableFuture<StateFile>> upload =
-                () -> writer.writeFile(target.withSuffix("pages" + file.getNumber()), file.takeBytes());
+                () -> writer.writeFile(target.withSuffix("pages" + file.getNumber()), file.takeCompressedBytes());
         return writer.writesToLog() && file.getFrozenBytes() >= MIN_QUEUED_BYTES
                 ? queue.runInTurn(scope, upload)
                 : upload.get();
@@ -98,9 +98,12 @@ final class PageUploader {
     private long countSupersededBytes(List<PageFile> files, List<PageFile> newFiles) {
         Map<PageFile, Long> liveBytes = new LinkedHashMap<>();
         files.forEach(file -> liveBytes.put(file, file.takeLiveBytes()));
-        long supersededBytes = liveBytesOfNewFiles.entrySet().stream()
-                .mapToLong(entry -> entry.getValue() - liveBytes.getOrDefault(entry.getKey(), 0L))
-                .sum();
+        long supersededBytes = 0;
+        for (Map.Entry<PageFile, Long> entry : liveBytesOfNewFiles.entrySet()) {
+            long storedBytes = Objects.requireNonNull(storedFiles.get(entry.getKey())).byteCount();
+            long lostBytes = entry.getValue() - liveBytes.getOrDefault(entry.getKey(), 0L);
+            supersededBytes += storedBytes * lostBytes / Math.max(1, entry.getValue());
+        }
         liveBytesOfNewFiles.clear();
         newFiles.forEach(file -> liveBytesOfNewFiles.put(file, liveBytes.getOrDefault(file, 0L)));
         return supersededBytes;
@@ -127,7 +130,7 @@ final class PageUploader {
 
     private void retireWastefulFiles(StateFile manifest) {
         long referencedBytes = storedFiles.keySet().stream()
-                .mapToLong(PageFile::getReferencedBytes)
+                .mapToLong(this::getReferencedBytes)
                 .sum();
         long maxStoredBytes = MAX_STORED_TO_REFERENCED_RATIO * referencedBytes + MIN_GARBAGE_BYTES;
         if (manifest.isInBlobStore()) {
@@ -148,13 +151,18 @@ final class PageUploader {
         long storedBytes =
                 storedFiles.keySet().stream().mapToLong(this::getWeightBytes).sum();
         List<PageFile> files = storedFiles.keySet().stream()
-                .sorted(Comparator.comparingDouble(file -> (double) file.getReferencedBytes() / getWeightBytes(file)))
+                .sorted(Comparator.comparingDouble(file -> (double) getReferencedBytes(file) / getWeightBytes(file)))
                 .toList();
         for (int index = 0; storedBytes > maxStoredBytes; index++) {
             PageFile file = files.get(index);
-            storedBytes -= getWeightBytes(file) - file.getReferencedBytes();
+            storedBytes -= getWeightBytes(file) - getReferencedBytes(file);
             file.retire();
         }
+    }
+
+    private long getReferencedBytes(PageFile file) {
+        return (long) (file.getReferencedFraction()
+                * Objects.requireNonNull(storedFiles.get(file)).byteCount());
     }
 
     private long getWeightBytes(PageFile file) {

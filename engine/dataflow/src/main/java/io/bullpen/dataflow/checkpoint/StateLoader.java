@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.checkpoint;
 
+import io.bullpen.state.PageFileCodec;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Checkpoint.StateFile;
 import io.bullpen.data.ByteSlice;
@@ -82,6 +83,7 @@ final class StateLoader {
             return CompletableFuture.allOf();
         }
         return reader.readBytes(Objects.requireNonNull(pageFiles.get(file)))
+                .thenApply(PageFileCodec::decompressPages)
                 .thenAcceptAsync(bytes -> StoredState.loadPages(() -> file.loadPages(bytes), shardStates), scope);
     }
 }

@@ -88,7 +88,7 @@ public final class RowBuffer {
         fixedRowBytes = (table.columns().size() + 1) * Long.BYTES;
         selection = new int[chunkCapacity];
         gathered = new RowChunk(table).getColumns();
-        packedRows = new PackedRows(store.createSpace(), new RowChunk(table).getColumns(), chunkCapacity);
+        packedRows = new PackedRows(store.createTransientSpace(), new RowChunk(table).getColumns(), chunkCapacity);
         stagedChunk = table.hasArrays() ? new RowChunk(table) : null;
         if (table.hasArrays() || table.sources().stream().anyMatch(ColumnSource.Computed.class::isInstance)) {
             readColumns.set(0, table.columns().size());

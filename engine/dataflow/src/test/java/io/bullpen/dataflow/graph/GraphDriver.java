@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.state.PageFileCodec;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Position;
@@ -261,7 +262,7 @@ final class GraphDriver {
         }
         for (PageFile pageFile : file.listPageFiles()) {
             if (pageFile.isFrozen()) {
-                task.pageFiles.put(pageFile.getNumber(), pageFile.takeBytes());
+                task.pageFiles.put(pageFile.getNumber(), pageFile.takeCompressedBytes());
             }
         }
         task.pageFiles
@@ -277,7 +278,7 @@ final class GraphDriver {
                 new StoredState(reader.pages.getStateStore(), tasks.indexOf(writer) % getTaskCount(), getTaskCount());
         state.addFile(PageList.of(writer.stateFile)).getPageFiles().forEach((number, file) -> {
             file.retire();
-            file.setSource(() -> writer.pageFiles.get(number));
+            file.setSource(() -> PageFileCodec.decompressPages(writer.pageFiles.get(number)));
             reader.pageFiles.put(file.getNumber(), writer.pageFiles.get(number));
         });
         return state;

@@ -109,7 +109,7 @@ public final class OperatorState implements AutoCloseable {
     /** Returns a table that is part of no checkpoint, and so is empty after a restore. It otherwise lasts as long as any structure. */
     public RecordTable openCacheTable(String name) {
         if (cacheSpace == null) {
-            cacheSpace = getStore().createSpace();
+            cacheSpace = getStore().createTransientSpace();
         }
         return cacheSpace.openTable(name);
     }

@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 public final class StoredKeys implements AutoCloseable {
     private static final String TABLE_NAME = "keys";
 
-    /** Writing this many keys takes about a millisecond. */
-    private static final int MAX_UNWRITTEN_KEY_COUNT = 1 << 14;
+    /** Writing this many keys takes about 0.1 ms. */
+    private static final int MAX_UNWRITTEN_KEY_COUNT = 1 << 10;
 
     /** The arrays of a larger table would take more than a few milliseconds to double. */
     private static final long MAX_HEAP_BYTES = 32 << 20;
@@ -50,6 +50,7 @@ public final class StoredKeys implements AutoCloseable {
     /** Takes over a reference to {@code space}, and reads the keys that it has. */
     public StoredKeys(StateSpace space, List<SqlType> types) {
         this.space = space;
+        space.markReadAtRestore();
         reservation = space.getStore().getReservation();
         try {
             records = new KeyRecords(space.openTable(TABLE_NAME));

@@ -142,7 +142,7 @@ final class GraphTasks implements AutoCloseable {
                 byteCount += state.getLength()
                         + state.listPageFiles().stream()
                                 .filter(PageFile::isFrozen)
-                                .mapToLong(file -> file.takeBytes().length())
+                                .mapToLong(file -> file.takeCompressedBytes().length())
                                 .sum();
                 state.release();
             }

@@ -1,0 +1,124 @@
+package io.bullpen.state;
+
+import com.github.luben.zstd.Zstd;
+import io.bullpen.data.ByteReader;
+import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Compresses the pages of a {@link PageFile}. It omits discarded entries, stores the others as {@link ByteColumns} where many are
+ * alike, and passes that to Zstandard. See journal/checkpoint-compression.md.
+ *
+ * <pre>
+ * file:    | length of the body: varint | the body, compressed |
+ * body:    | length of the entry list: varint | entry list | each matrix, in the order of their first entries |
+ * entries: | for each page: number of its structure: varint | size of each entry, negative if it is discarded: varint | 0 |
+ * </pre>
+ */
+public final class PageFileCodec {
+    private static final int COMPRESSION_LEVEL = 1;
+
+    /** A larger entry has columns of its own. */
+    private static final int MAX_ROW_BYTES = 4096;
+
+    /** Shorter columns would gain less than their descriptions take. */
+    private static final int MIN_ROW_COUNT = 48;
+
+    /** Sizes share a matrix if this many of their leading bits are equal. */
+    private static final int SIZE_CLASS_BITS = 3;
+
+    private final Int2ObjectMap<ByteColumns> matricesByClass = new Int2ObjectOpenHashMap<>();
+
+    /** The first has the entries that are never transposed. */
+    private final List<ByteColumns> matrices = new ArrayList<>(List.of(new ByteColumns()));
+
+    private final ByteWriter entryList = new ByteWriter();
+    private int length;
+
+    PageFileCodec() {}
+
+    /** Returns the pages of what {@link PageFile#takeCompressedBytes} has returned. Discarded entries are zeros. */
+    public static ByteSlice decompressPages(ByteSlice compressed) {
+        ByteReader file = new ByteReader(compressed);
+        byte[] body = new byte[file.readVarintAsInt()];
+        ByteSlice frame = file.readBytes(file.getRemaining());
+        Zstd.decompressByteArray(body, 0, body.length, frame.array(), frame.offset(), frame.length());
+
+        ByteReader source = new ByteReader(ByteSlice.of(body));
+        PageFileCodec codec = new PageFileCodec();
+        for (ByteReader entries = new ByteReader(source.readSlice()); entries.getRemaining() > 0; ) {
+            int structureNumber = entries.readVarintAsInt();
+            for (int size = entries.readVarintAsInt(); size != 0; size = entries.readVarintAsInt()) {
+                codec.addEntry(structureNumber, size);
+            }
+        }
+        byte[] pages = new byte[codec.length];
+        for (ByteColumns matrix : codec.matrices) {
+            if (codec.isTransposed(matrix)) {
+                matrix.readColumns(source, pages);
+            } else {
+                matrix.readRows(source, pages);
+            }
+        }
+        return ByteSlice.of(pages);
+    }
+
+    /** Describes the next {@code pageLength} bytes. Pages with one {@code structureNumber} have similar entries. */
+    void addPage(int structureNumber, int pageLength, PageLayout layout) {
+        entryList.writeVarint(structureNumber);
+        layout.visitEntries(pageLength, (_, byteCount, discarded) -> {
+            entryList.writeVarint(discarded ? -byteCount : byteCount);
+            addEntry(structureNumber, discarded ? -byteCount : byteCount);
+        });
+        entryList.writeVarint(0);
+    }
+
+    /** {@code pages} has the bytes of all added pages. */
+    ByteSlice compressPages(byte[] pages) {
+        ByteWriter body = new ByteWriter(entryList.getLength()
+                + ByteWriter.MAX_VARINT_BYTES
+                + matrices.stream()
+                        .mapToInt(matrix -> matrix.getMaxBytes(isTransposed(matrix)))
+                        .sum());
+        body.writeSlice(entryList.toSlice());
+        for (ByteColumns matrix : matrices) {
+            if (isTransposed(matrix)) {
+                matrix.writeColumns(pages, body);
+            } else {
+                matrix.writeRows(pages, body);
+            }
+        }
+        int capacity = ByteWriter.MAX_VARINT_BYTES + (int) Zstd.compressBound(body.getLength());
+        // The pages have been copied, so their array can take the result.
+        byte[] file = pages.length >= capacity ? pages : new byte[capacity];
+        int start = ByteWriter.putVarint(file, 0, body.getLength());
+        long frameLength = Zstd.compressByteArray(
+                file, start, file.length - start, body.getArray(), 0, body.getLength(), COMPRESSION_LEVEL);
+        return new ByteSlice(file, 0, start + (int) frameLength);
+    }
+
+    private void addEntry(int structureNumber, int signedSize) {
+        if (signedSize > MAX_ROW_BYTES || (signedSize > 0 && signedSize % Long.BYTES != 0)) {
+            matrices.getFirst().addEntry(length, signedSize);
+        } else if (signedSize > 0) {
+            int sizeClass = signedSize & -(Integer.highestOneBit(signedSize) >> (SIZE_CLASS_BITS - 1));
+            int matrixKey = structureNumber * 2 * MAX_ROW_BYTES + sizeClass;
+            ByteColumns matrix = matricesByClass.get(matrixKey);
+            if (matrix == null) {
+                matrix = new ByteColumns();
+                matricesByClass.put(matrixKey, matrix);
+                matrices.add(matrix);
+            }
+            matrix.addEntry(length, signedSize);
+        }
+        length += Math.abs(signedSize);
+    }
+
+    private boolean isTransposed(ByteColumns matrix) {
+        return matrix != matrices.getFirst() && matrix.countEntries() >= MIN_ROW_COUNT;
+    }
+}
