@@ -25,6 +25,9 @@ final class ByteColumns {
     /** A sample costs as much as compressing about this many rows. */
     private static final int ROWS_PER_SAMPLE = 16;
 
+    /** These rows fill a cache line of each column. */
+    private static final int TILE_ROWS = 64;
+
     private static final long HIGH_BITS = 0x8080808080808080L;
     private static final long LOW_BITS = 0x0101010101010101L;
 
@@ -198,15 +201,16 @@ final class ByteColumns {
         int[] rowOffsets = Arrays.copyOf(offsets.elements(), height);
         int[] rowSizes = Arrays.copyOf(sizes.toIntArray(), height);
         long[] block = new long[Long.BYTES];
-        for (int row = 0; row < height; row += Long.BYTES) {
+        for (int firstRow = 0; firstRow < height; firstRow += TILE_ROWS) {
             for (int column = 0; column < columnCount; column += Long.BYTES) {
+              for (int row = firstRow; row < Math.min(firstRow + TILE_ROWS, height); row += Long.BYTES) {
                 for (int i = 0; i < Long.BYTES; i++) {
                     block[i] = column < rowSizes[row + i] ? ByteReader.getLong(pages, rowOffsets[row + i] + column) : 0;
                 }
                 transposeBlock(block);
                 for (int i = 0; i < Long.BYTES; i++) {
                     ByteWriter.putLong(matrix, (column + i) * height + row, block[i]);
-                }
+                }}
             }
         }
     }
@@ -216,8 +220,9 @@ final class ByteColumns {
         int[] rowOffsets = Arrays.copyOf(offsets.elements(), height);
         int[] rowSizes = Arrays.copyOf(sizes.toIntArray(), height);
         long[] block = new long[Long.BYTES];
-        for (int row = 0; row < height; row += Long.BYTES) {
+        for (int firstRow = 0; firstRow < height; firstRow += TILE_ROWS) {
             for (int column = 0; column < columnCount; column += Long.BYTES) {
+              for (int row = firstRow; row < Math.min(firstRow + TILE_ROWS, height); row += Long.BYTES) {
                 for (int i = 0; i < Long.BYTES; i++) {
                     block[i] = ByteReader.getLong(matrix, (column + i) * height + row);
                 }
@@ -225,7 +230,7 @@ final class ByteColumns {
                 for (int i = 0; i < Long.BYTES; i++) {
                     if (column < rowSizes[row + i]) {
                         ByteWriter.putLong(pages, rowOffsets[row + i] + column, block[i]);
-                    }
+                    }}
                 }
             }
         }

@@ -4,8 +4,8 @@ import com.github.luben.zstd.Zstd;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,8 +22,8 @@ import java.util.List;
 public final class PageFileCodec {
     private static final int COMPRESSION_LEVEL = 1;
 
-    /** A larger entry has columns of its own. */
-    private static final int MAX_ROW_BYTES = 4096;
+    /** Larger entries share a matrix only if their sizes are equal. Most have columns of their own. */
+    private static final int MAX_PADDED_BYTES = 2048;
 
     /** Shorter columns would gain less than their descriptions take. */
     private static final int MIN_ROW_COUNT = 48;
@@ -31,7 +31,7 @@ public final class PageFileCodec {
     /** Sizes share a matrix if this many of their leading bits are equal. */
     private static final int SIZE_CLASS_BITS = 3;
 
-    private final Int2ObjectMap<ByteColumns> matricesByClass = new Int2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<ByteColumns> matricesByClass = new Long2ObjectOpenHashMap<>();
 
     /** The first has the entries that are never transposed. */
     private final List<ByteColumns> matrices = new ArrayList<>(List.of(new ByteColumns()));
@@ -102,11 +102,13 @@ public final class PageFileCodec {
     }
 
     private void addEntry(int structureNumber, int signedSize) {
-        if (signedSize > MAX_ROW_BYTES || (signedSize > 0 && signedSize % Long.BYTES != 0)) {
+        if (signedSize > 0 && signedSize % Long.BYTES != 0) {
             matrices.getFirst().addEntry(length, signedSize);
         } else if (signedSize > 0) {
-            int sizeClass = signedSize & -(Integer.highestOneBit(signedSize) >> (SIZE_CLASS_BITS - 1));
-            int matrixKey = structureNumber * 2 * MAX_ROW_BYTES + sizeClass;
+            int sizeClass = signedSize > MAX_PADDED_BYTES
+                    ? signedSize
+                    : signedSize & -(Integer.highestOneBit(signedSize) >> (SIZE_CLASS_BITS - 1));
+            long matrixKey = (long) structureNumber << Integer.SIZE | sizeClass;
             ByteColumns matrix = matricesByClass.get(matrixKey);
             if (matrix == null) {
                 matrix = new ByteColumns();

@@ -1,5 +1,6 @@
 package io.bullpen.state;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -88,7 +88,8 @@ class StateStoreTest {
             appendZeros(idle, LIMIT_BYTES / 100 * 95);
             assertThat(idleStore.getFile().getUsedBytes()).isZero();
 
-            StateSpace hot = store.createSpace();
+            // A stored table would also have a journal, which is never in use.
+            StateSpace hot = store.createTransientSpace();
             RecordTable table = hot.openTable("table");
             int[] ids = IntStream.range(0, 4000).toArray();
             for (int round = 0; round < 100; round++) {

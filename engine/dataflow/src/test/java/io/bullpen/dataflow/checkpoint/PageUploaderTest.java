@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.checkpoint;
 
+import io.bullpen.state.Memory;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Checkpoint;
@@ -27,7 +29,9 @@ class PageUploaderTest {
     private static final int CHECKPOINT_COUNT = 40;
     private static final int PAGE_BYTES = 1 << 16;
     private static final int APPENDED_BYTES = 2 << 20;
+    private static final int MAX_HEADER_BYTES = 512;
 
+    private final Random random = new Random(1);
     private final Simulator simulator = new Simulator(1);
     private final StateStore store = StateStore.createUnlimited();
     private final StateSpace space = store.createSpace();
@@ -47,8 +51,8 @@ class PageUploaderTest {
     void uploadsEachPageOfASlidingLogOnce(boolean usesBlobs) {
         writeCheckpoints(usesBlobs, () -> slideLog(longLog, 10));
 
-        assertThat(uploadedBytes).containsOnly((long) APPENDED_BYTES);
-        assertThat(retainedBytes).isEqualTo(10L * APPENDED_BYTES);
+        assertThat(uploadedBytes).allSatisfy(byteCount -> assertFileBytes(byteCount, 1));
+        assertFileBytes(retainedBytes, 10);
         assertThat(supersededBytes).isZero();
     }
 
@@ -57,20 +61,32 @@ class PageUploaderTest {
     @ValueSource(booleans = {false, true})
     void boundsTheGarbageThatOldPagesKeep(boolean usesBlobs) {
         writeCheckpoints(usesBlobs, () -> {
-            longLog.appendEntry(PAGE_BYTES);
+            appendRandomPage(longLog);
             slideLog(shortLog, 1);
         });
 
-        assertThat(supersededBytes).isEqualTo(APPENDED_BYTES);
+        assertFileBytes(supersededBytes, 1);
         long liveBytes = longLog.getLiveBytes() + shortLog.getLiveBytes();
         assertThat(retainedBytes).isLessThan(2 * liveBytes + (8 << 20) + 2L * APPENDED_BYTES);
         assertThat(uploadedBytes.stream().mapToLong(Long::longValue).sum())
                 .isLessThan(CHECKPOINT_COUNT * APPENDED_BYTES * 3L / 2);
     }
 
-    private static void slideLog(EntryLog log, int checkpointCount) {
+    /** The files have the pages that {@code checkpointCount} checkpoints append, and their headers. */
+    private static void assertFileBytes(long byteCount, long checkpointCount) {
+        assertThat(byteCount)
+                .isBetween(checkpointCount * APPENDED_BYTES, checkpointCount * (APPENDED_BYTES + MAX_HEADER_BYTES));
+    }
+
+    private void appendRandomPage(EntryLog log) {
+        byte[] bytes = new byte[PAGE_BYTES];
+        random.nextBytes(bytes);
+        Memory.writeBytes(bytes, 0, log.getAddress(log.appendEntry(PAGE_BYTES)), PAGE_BYTES);
+    }
+
+    private void slideLog(EntryLog log, int checkpointCount) {
         for (int appendedBytes = 0; appendedBytes < APPENDED_BYTES; appendedBytes += PAGE_BYTES) {
-            log.appendEntry(PAGE_BYTES);
+            appendRandomPage(log);
             if (log.getLiveBytes() > (long) checkpointCount * APPENDED_BYTES) {
                 log.discardBefore(log.getNextPosition(log.getFirstPosition(), PAGE_BYTES));
             }

@@ -114,7 +114,7 @@ final class KeySweeper {
 
     private void sweepKeys(List<KeyedStructure> swept) {
         int keyLimit = state.getKeys().size();
-        long byteCount = state.getLiveBytes();
+        long byteCount = countLiveBytes();
         sweptBytes = Math.min(sweptBytes, byteCount);
         if (remainingFastVisits == 0
                 && (byteCount > MIN_SWEPT_BYTES + sweptBytes * 5 / 4
@@ -132,7 +132,7 @@ final class KeySweeper {
             visitKeys(Math.min(remaining, KEYS_PER_BATCH), keyLimit, swept);
         }
         if (remainingFastVisits > 0 && count >= remainingFastVisits) {
-            sweptBytes = state.getLiveBytes();
+            sweptBytes = countLiveBytes();
         }
         remainingFastVisits = Math.max(0, remainingFastVisits - count);
         recordCount = countRecords();
@@ -172,6 +172,11 @@ final class KeySweeper {
         }
     }
 
+    /** Omits the journals, whose size does not follow the keys. */
+    private long countLiveBytes() {
+        return structures.stream().mapToLong(KeyedStructure::getLiveBytes).sum();
+    }
+
     private int countRecords() {
         return structures.stream()
                 .mapToInt(structure -> structure.getRecords().getRecordCount())
@@ -187,6 +192,6 @@ final class KeySweeper {
         table.retainIds(stringIds);
         stringLimitBytes = MIN_COLLECTED_STRING_BYTES
                 + 2 * (table.getRetainedBytes() + cacheBytes)
-                + structures.stream().mapToLong(KeyedStructure::getLiveBytes).sum();
+                + countLiveBytes();
     }
 }

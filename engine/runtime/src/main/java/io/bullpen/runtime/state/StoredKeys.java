@@ -1,5 +1,6 @@
 package io.bullpen.runtime.state;
 
+import io.bullpen.state.StateStore;
 import io.bullpen.data.SqlType;
 import io.bullpen.state.MemoryAccount;
 import io.bullpen.state.StateSpace;
@@ -33,9 +34,13 @@ public final class StoredKeys implements AutoCloseable {
     /** What a key needs on the heap beyond twice its record, at most. */
     private static final int HEAP_BYTES_PER_KEY = 48;
 
-    /** A table is swept when it has grown by this fraction of a thread's share of the heap, and has doubled. */
-    private static final int SWEEP_DIVISOR = 256;
+    /** A sweep can read all state of the shard. So a table is swept when it has doubled, and has grown by this fraction of that. */
+    private static final int SWEEP_DIVISOR = 64;
 
+    /** This fraction of a thread's share of the heap is always enough. */
+    private static final int SHARE_SWEEP_DIVISOR = 256;
+
+    private static final long MIN_UNSWEPT_BYTES = 32 << 10;
     private static final long MAX_UNSWEPT_BYTES = 2 << 20;
 
     private final StateSpace space;
@@ -96,7 +101,12 @@ public final class StoredKeys implements AutoCloseable {
 
     /** Frees unused IDs if the table has doubled, and writes new keys, so that no checkpoint pauses for many. It is called between steps. */
     public void maintainTable() {
-        long minGrowthBytes = Math.min(MAX_UNSWEPT_BYTES, reservation.getThreadShareBytes() / SWEEP_DIVISOR);
+        StateStore store = space.getStore();
+        long minGrowthBytes = Math.clamp(
+                (store.getResidentBytes() + store.getFile().getUsedBytes()) / SWEEP_DIVISOR,
+                MIN_UNSWEPT_BYTES,
+                MAX_UNSWEPT_BYTES);
+        minGrowthBytes = Math.min(minGrowthBytes, reservation.getThreadShareBytes() / SHARE_SWEEP_DIVISOR);
         if (table.countKeys() >= 2L * sweptKeyCount && getRetainedBytes() >= sweptBytes + minGrowthBytes) {
             useSpace(this::sweepTable);
         }

@@ -74,17 +74,6 @@ class ExpiringStateTest {
     @ParameterizedTest
     @MethodSource("listOperators")
     void freesExpiredKeysAndStrings(PhysicalOperator.WholeKey plan) {
-        assertThat(measurePeakBytes(plan, 500, /* forcesSweeps= */ true)).isLessThan(1 << 20);
-    }
-
-    /** The store sweeps a key table after it has grown by 2 MiB. */
-    @ParameterizedTest
-    @MethodSource("listOperators")
-    void staysBoundedWithTheSweepsOfTheStore(PhysicalOperator.WholeKey plan) {
-        assertThat(measurePeakBytes(plan, 1500, /* forcesSweeps= */ false)).isLessThan(6 << 20);
-    }
-
-    private static long measurePeakBytes(PhysicalOperator.WholeKey plan, int stepCount, boolean forcesSweeps) {
         var harness = new OperatorHarness<>(
                 new Random(1),
                 (input, downstream) -> WholeKeyOperator.create(plan, input, downstream, null),
@@ -94,7 +83,7 @@ class ExpiringStateTest {
                 plan.keys().stream().map(Expression::type).toList());
         long resultCount = 0;
         long peakBytes = 0;
-        for (long time = 0; time < stepCount; time++) {
+        for (long time = 0; time < 500; time++) {
             List<Map<String, Object>> rows = new ArrayList<>();
             for (long row = time * KEYS_PER_STEP; rows.size() < KEYS_PER_STEP; row++) {
                 rows.add(Map.of(
@@ -112,14 +101,10 @@ class ExpiringStateTest {
             harness.feedRows(rows);
             resultCount += harness.finishStep(step).size();
             peakBytes = Math.max(peakBytes, state.countBytes());
-            if (!forcesSweeps) {
-                state.state().getStoredKeys().maintainTable();
-            } else if (time % 10 == 0) {
-                state.sweepKeys();
-            }
+            state.state().getStoredKeys().maintainTable();
         }
 
         assertThat(resultCount).isPositive();
-        return peakBytes;
+        assertThat(peakBytes).isLessThan(1 << 20);
     }
 }

@@ -101,7 +101,7 @@ class KeyTimeoutTest {
 
             assertThat(owner.runStep(step, rows).getLast()).endsWith(time % 2 + 1);
             boundaries.restoreOwnership();
-            assertThat(boundaries.countCopiedKeys()).isLessThan(8 * MAX_KEY_COUNT);
+            assertThat(boundaries.countCopiedKeys()).isLessThan(2 * MAX_KEY_COUNT);
             assertThat(OverPlans.countKeysWithState(owner.getGroup())).isLessThan(2 * MAX_KEY_COUNT);
         }
     }
