@@ -132,7 +132,8 @@ final class ByteColumns {
         for (int predictor = PREVIOUS_ROW;
                 maxCost > 0 && predictor <= Math.min(column, MAX_WORD_DISTANCE);
                 predictor += predictor == PREVIOUS_ROW ? 2 : predictor < MAX_BYTE_DISTANCE ? 1 : Long.BYTES) {
-            int cost = estimateCost(matrix, start, predictor == PREVIOUS_ROW ? start - 1 : start - predictor * height, -1);
+            int cost =
+                    estimateCost(matrix, start, predictor == PREVIOUS_ROW ? start - 1 : start - predictor * height, -1);
             if (cost < maxCost) {
                 bestPredictor = predictor;
                 bestCost = cost;
@@ -203,14 +204,17 @@ final class ByteColumns {
         long[] block = new long[Long.BYTES];
         for (int firstRow = 0; firstRow < height; firstRow += TILE_ROWS) {
             for (int column = 0; column < columnCount; column += Long.BYTES) {
-              for (int row = firstRow; row < Math.min(firstRow + TILE_ROWS, height); row += Long.BYTES) {
-                for (int i = 0; i < Long.BYTES; i++) {
-                    block[i] = column < rowSizes[row + i] ? ByteReader.getLong(pages, rowOffsets[row + i] + column) : 0;
+                for (int row = firstRow; row < Math.min(firstRow + TILE_ROWS, height); row += Long.BYTES) {
+                    for (int i = 0; i < Long.BYTES; i++) {
+                        block[i] = column < rowSizes[row + i]
+                                ? ByteReader.getLong(pages, rowOffsets[row + i] + column)
+                                : 0;
+                    }
+                    transposeBlock(block);
+                    for (int i = 0; i < Long.BYTES; i++) {
+                        ByteWriter.putLong(matrix, (column + i) * height + row, block[i]);
+                    }
                 }
-                transposeBlock(block);
-                for (int i = 0; i < Long.BYTES; i++) {
-                    ByteWriter.putLong(matrix, (column + i) * height + row, block[i]);
-                }}
             }
         }
     }
@@ -222,15 +226,16 @@ final class ByteColumns {
         long[] block = new long[Long.BYTES];
         for (int firstRow = 0; firstRow < height; firstRow += TILE_ROWS) {
             for (int column = 0; column < columnCount; column += Long.BYTES) {
-              for (int row = firstRow; row < Math.min(firstRow + TILE_ROWS, height); row += Long.BYTES) {
-                for (int i = 0; i < Long.BYTES; i++) {
-                    block[i] = ByteReader.getLong(matrix, (column + i) * height + row);
-                }
-                transposeBlock(block);
-                for (int i = 0; i < Long.BYTES; i++) {
-                    if (column < rowSizes[row + i]) {
-                        ByteWriter.putLong(pages, rowOffsets[row + i] + column, block[i]);
-                    }}
+                for (int row = firstRow; row < Math.min(firstRow + TILE_ROWS, height); row += Long.BYTES) {
+                    for (int i = 0; i < Long.BYTES; i++) {
+                        block[i] = ByteReader.getLong(matrix, (column + i) * height + row);
+                    }
+                    transposeBlock(block);
+                    for (int i = 0; i < Long.BYTES; i++) {
+                        if (column < rowSizes[row + i]) {
+                            ByteWriter.putLong(pages, rowOffsets[row + i] + column, block[i]);
+                        }
+                    }
                 }
             }
         }

@@ -40,6 +40,9 @@ final class DirectoryJournal {
     /** The IDs whose words have been appended since the start of the pass. */
     private BitSet appendedIds = new BitSet(0);
 
+    /** The changes since the last checkpoint. */
+    private long changeCount;
+
     private int nextPassId = NO_PASS;
     private long passStartPosition;
 
@@ -62,6 +65,7 @@ final class DirectoryJournal {
 
     /** Follows a change of the word of {@code id}. */
     void addChange(int id) {
+        changeCount++;
         if (changedIds.isEmpty() || changedIds.topInt() != id) {
             changedIds.add(id);
         }
@@ -70,11 +74,26 @@ final class DirectoryJournal {
         }
     }
 
-    /** Brings the log up to date. */
-    void appendChanges() {
-        if (changedIds.isEmpty()) {
+    /** Brings the log up to date. A small directory that has mostly changed replaces it, so that a restore needs no older file. */
+    void finishCheckpoint() {
+        if (changeCount == 0) {
             return;
         }
+        if (directory.getCapacity() <= 2 * MAX_BATCH_SIZE && 2 * changeCount >= directory.countWords()) {
+            log.discardBefore(log.getEndPosition());
+            changedIds.clear();
+            appendedIds.clear();
+            nextPassId = 0;
+            listUnchangedIds(directory.getCapacity());
+            nextPassId = NO_PASS;
+            appendBatch();
+        } else if (!changedIds.isEmpty()) {
+            appendChanges();
+        }
+        changeCount = 0;
+    }
+
+    private void appendChanges() {
         if (nextPassId == NO_PASS
                 && log.getLiveBytes() > MIN_SUPERSEDED_BYTES + (long) MAX_BYTES_PER_RECORD * directory.countWords()) {
             nextPassId = 0;

@@ -98,7 +98,7 @@ final class RecordDirectory {
     /** Brings the journal up to date. */
     void writeJournal() {
         if (journal != null) {
-            journal.appendChanges();
+            journal.finishCheckpoint();
         }
     }
 

@@ -522,5 +522,4 @@ public final class RecordTable extends PagedStructure {
     private StatePage getPage(long word) {
         return Objects.requireNonNull(pages[getPageNumber(word)]);
     }
-
 }

@@ -1,8 +1,8 @@
 package io.bullpen.state;
 
-import io.bullpen.state.PagedStructure.FileGroup;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
+import io.bullpen.state.PagedStructure.FileGroup;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

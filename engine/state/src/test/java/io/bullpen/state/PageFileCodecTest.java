@@ -28,7 +28,8 @@ class PageFileCodecTest {
                 byte[] entry = new byte[Long.BYTES * random.nextInt(maxWordCount / 2, maxWordCount + 1)];
                 for (int index = 0; index < entry.length; index++) {
                     int earlierIndex = index - 1 - structureNumber;
-                    entry[index] = (byte) (random.nextInt(1 << (index % 9)) + (earlierIndex < 0 ? 7 : entry[earlierIndex]));
+                    entry[index] =
+                            (byte) (random.nextInt(1 << (index % 9)) + (earlierIndex < 0 ? 7 : entry[earlierIndex]));
                 }
                 pages.writeBytes(entry, 0, entry.length);
                 layout.addEntry(entry.length);

@@ -1,11 +1,11 @@
 package io.bullpen.dataflow.checkpoint;
 
-import io.bullpen.state.PageFileCodec;
 import io.bullpen.catalog.Checkpoint.StateFile;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogException;
 import io.bullpen.state.PageFile;
+import io.bullpen.state.PageFileCodec;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;

@@ -100,7 +100,8 @@ final class PageUploader {
         files.forEach(file -> liveBytes.put(file, file.takeLiveBytes()));
         long supersededBytes = 0;
         for (Map.Entry<PageFile, Long> entry : liveBytesOfNewFiles.entrySet()) {
-            long storedBytes = Objects.requireNonNull(storedFiles.get(entry.getKey())).byteCount();
+            long storedBytes =
+                    Objects.requireNonNull(storedFiles.get(entry.getKey())).byteCount();
             long lostBytes = entry.getValue() - liveBytes.getOrDefault(entry.getKey(), 0L);
             supersededBytes += storedBytes * lostBytes / Math.max(1, entry.getValue());
         }

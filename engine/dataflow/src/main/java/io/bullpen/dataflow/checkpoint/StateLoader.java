@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.checkpoint;
 
-import io.bullpen.state.PageFileCodec;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.Checkpoint.StateFile;
 import io.bullpen.data.ByteSlice;
@@ -9,6 +8,7 @@ import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.environment.Scope;
 import io.bullpen.state.PageFile;
+import io.bullpen.state.PageFileCodec;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package io.bullpen.dataflow.checkpoint;
 
-import io.bullpen.state.Memory;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Checkpoint;
@@ -16,11 +14,13 @@ import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
 import io.bullpen.state.EntryLog;
+import io.bullpen.state.Memory;
 import io.bullpen.state.StateFreezer;
 import io.bullpen.state.StateSpace;
 import io.bullpen.state.StateStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.state.PageFileCodec;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Position;
@@ -16,6 +15,7 @@ import io.bullpen.runtime.Step;
 import io.bullpen.state.DiskAccount;
 import io.bullpen.state.MemoryAccount;
 import io.bullpen.state.PageFile;
+import io.bullpen.state.PageFileCodec;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

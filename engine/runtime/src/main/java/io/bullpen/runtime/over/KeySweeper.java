@@ -190,8 +190,6 @@ final class KeySweeper {
         BitSet stringIds = new BitSet();
         structures.forEach(structure -> structure.markStrings(stringIds));
         table.retainIds(stringIds);
-        stringLimitBytes = MIN_COLLECTED_STRING_BYTES
-                + 2 * (table.getRetainedBytes() + cacheBytes)
-                + countLiveBytes();
+        stringLimitBytes = MIN_COLLECTED_STRING_BYTES + 2 * (table.getRetainedBytes() + cacheBytes) + countLiveBytes();
     }
 }

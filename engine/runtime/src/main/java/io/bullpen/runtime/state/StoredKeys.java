@@ -1,9 +1,9 @@
 package io.bullpen.runtime.state;
 
-import io.bullpen.state.StateStore;
 import io.bullpen.data.SqlType;
 import io.bullpen.state.MemoryAccount;
 import io.bullpen.state.StateSpace;
+import io.bullpen.state.StateStore;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
