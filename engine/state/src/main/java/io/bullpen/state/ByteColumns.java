@@ -86,13 +86,15 @@ final class ByteColumns {
             columnsByCost[column] = (choice & ~0xffffffffL) | column;
         }
         Arrays.sort(columnsByCost);
-        for (long column : columnsByCost) {
-            target.writeVarint((int) column);
-            target.writeVarint(predictors[(int) column]);
+        int[] columns =
+                Arrays.stream(columnsByCost).mapToInt(entry -> (int) entry).toArray();
+        for (int column : columns) {
+            target.writeVarint(column);
+            target.writeVarint(predictors[column]);
         }
         byte[] bytes = target.reserve(matrix.length);
-        for (long column : columnsByCost) {
-            subtractPrediction(matrix, (int) column * height, predictors[(int) column], bytes, target.getLength());
+        for (int column : columns) {
+            subtractPrediction(matrix, column * height, predictors[column], bytes, target.getLength());
             target.setLength(target.getLength() + height);
         }
     }

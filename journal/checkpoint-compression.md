@@ -1,0 +1,41 @@
+# Compressing page files
+
+## Problem
+
+A checkpoint of the main job had 125 to 137 MB, against 57 MB in 0.3.0, and those of the mixes loaded the brokers for which every step waits.
+That figure counted raw pages. Kafka's lz4 halved them, and a blob store got them all.
+
+One checkpoint of `bench-graph --tasks 1`, 10 s after the previous one, in MB:
+
+| | raw | live | lz4 | of the raw bytes |
+| --- | ---: | ---: | ---: | --- |
+| `standard.sql`, 2M events/s | 163 | 118 | 87 | chunks of frames 111, their records 32, panes 20 |
+| mix 42864, 1M events/s | 414 | 293 | 194 | records of frames 222, chunks 138, panes 35, keys 9, journals 10 |
+| options, 190,000 contracts, 250,000 events/s | 1,239 | 942 | 494 | records of frames 1,052, panes 100, chunks 55, journals 32 |
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| The difference of a record from its last stored version | Not built. At the target rates, the rarest key of the main job gets 50 rows in 10 s and a contract 27, so most of a record's 64 rows are new. It also keeps a third copy in memory, and a restore would follow chains. |
+| A codec in each operator | Not built. It serializes again, and ties the stored format to layouts that are still being tuned. |
+| **One codec for all pages, on the upload's thread** | Chosen. |
+
+A page notes the sizes of its entries until it is frozen. The codec omits dead entries, transposes those of similar size into byte columns, and subtracts from each column the one that a sample
+shows to be nearest. That finds the row size of a chunk and equal filters without knowing either. Zstandard then codes the columns, ordered by their randomness.
+
+These are the same files under each codec, with the milliseconds of one core of an AMD EPYC. They are from shorter runs than those above.
+
+| | raw MB | lz4 | Zstandard 1 | **columns and Zstandard 1** | decoding, ms |
+| --- | ---: | --- | --- | --- | ---: |
+| `standard.sql` | 144 | 76 in 259 ms | 67 in 417 ms | **46 in 472 ms** | 269 |
+| mix 42864, 700,000 events/s | 311 | 128 in 490 ms | 101 in 725 ms | **89 in 846 ms** | 531 |
+| options, 20,000 contracts, 130,000 events/s | 232 | 101 in 293 ms | 83 in 481 ms | **66 in 838 ms** | 420 |
+
+So the brokers get 0.6 to 0.7 times the bytes, and a blob store 0.3 times. I had expected half of lz4's. Chunks of prices reach that, but
+the other values are nearly random: the order-0 entropy of the columns alone is 30, 58 and 51 MB. Level 3 saved 2% to 7%, and a window of 4 MiB, which finds equal
+panes of different windows, 1% to 6%. Both took longer, and neither was kept.
+
+## The interval
+
+Its budget was 4 raw bytes per event, of which about 2 reached a broker. It is now 2 compressed ones, so the interval is shorter at the same load. Its limit fell from 30 to 15 s, because a moved shard replays that much.
