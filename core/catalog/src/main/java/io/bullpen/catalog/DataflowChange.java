@@ -94,7 +94,7 @@ public sealed interface DataflowChange {
     record RetireWriters(@Stored("failures") List<WriteFailure> failures) implements OfGeneration {}
 
     /**
-     * Notes that the retired writers are fenced. The same transaction fails the queries of the omitted topics at the last
+     * Notes that the retired writers are fenced. The same transaction fails the omitted and stopped queries at the last
      * {@code checkpoint}, from whose files the tasks then save their state.
      */
     @Stored("CompleteIsolation")

@@ -1,5 +1,8 @@
 package io.bullpen.environment;
 
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,7 +14,8 @@ import java.util.Queue;
 
 /**
  * Runs work items on a fixed set of threads. Queues that have waiting items share the threads' time in proportion to their
- * weights, and a queue gets all time that the others leave. No item is preempted.
+ * weights, and a queue gets all time that the others leave. A long item cannot be interrupted, so another queue then gets
+ * an extra thread, and the operating system divides the core.
  *
  * <p>An item is bound to its thread before that thread runs, so the seeded delays of simulated threads vary the order of items.
  */
@@ -25,18 +29,35 @@ public final class WorkPool {
     /** Is charged when an item starts, so that a queue cannot take all threads before its first item has ended. */
     private static final long START_COST_NANOS = 100_000;
 
-    private final int threadCount;
+    /** How long a queue waits for an item of another queue of equal weight. It is proportional to the ratio of their weights. */
+private static final long MAX_ITEM_NANOS = 200_000_000;
+
+private static final int CHECK_INTERVAL_MILLIS = 20;
+
+private final int threadCount;
+private final @Nullable ExtraThreads extraThreads;
 
     // This object's monitor guards the remaining fields, and those of the queues.
     /** The thread that became idle last is first, because its caches are warm. */
     private final Deque<Scheduler> idleThreads;
 
     private final List<WeightedQueue> waitingQueues = new ArrayList<>();
+private final List<RunningItem> runningItems = new ArrayList<>();
+private boolean checkScheduled;
 
     /** The virtual time of the last item that started. A queue saves no credit while it is empty. */
     private long virtualNanos;
 
-    public WorkPool(List<? extends Scheduler> threads) {
+    /** {@code timer} is no thread of the pool. */
+public record ExtraThreads(Supplier<Scheduler> factory, Scheduler timer) {}
+
+private record RunningItem(WeightedQueue queue, Scheduler thread, long startNanos) {}
+
+/** Creates a pool without extra threads. */
+public WorkPool(List<? extends Scheduler> threads) { this(threads, null); }
+
+public WorkPool(List<? extends Scheduler> threads, @Nullable ExtraThreads extraThreads) {
+this.extraThreads = extraThreads;
         threadCount = threads.size();
         idleThreads = new ArrayDeque<>(threads);
     }
@@ -47,32 +68,71 @@ public final class WorkPool {
     }
 
     private void startItems() {
-        while (!idleThreads.isEmpty() && !waitingQueues.isEmpty()) {
-            WeightedQueue queue = Collections.min(waitingQueues, Comparator.comparingLong(each -> each.usedNanos));
+        for (WeightedQueue queue = chooseQueue(); queue != null; queue = chooseQueue()) {
             Runnable action = queue.items.remove().action();
             if (queue.items.isEmpty()) {
                 waitingQueues.remove(queue);
             }
             virtualNanos = Math.max(virtualNanos, queue.usedNanos);
             queue.usedNanos += START_COST_NANOS / queue.weight;
-            Scheduler thread = idleThreads.pop();
-            thread.execute(() -> runItem(thread, queue, action));
+            Scheduler thread = idleThreads.isEmpty() ? Objects.requireNonNull(extraThreads).factory().get() : idleThreads.pop();
+            var item = new RunningItem(queue, thread, thread.getElapsedNanos());
+            runningItems.add(item);
+            thread.execute(() -> runItem(item, action));
         }
     }
 
-    private void runItem(Scheduler thread, WeightedQueue queue, Runnable action) {
-        long startNanos = thread.getElapsedNanos();
+    /** Returns the waiting queue with the least virtual time among those that may start an item, or null. */
+    private @Nullable WeightedQueue chooseQueue() {
+        WeightedQueue chosen = null;
+        for (WeightedQueue queue : waitingQueues) {
+            if ((chosen == null || queue.usedNanos < chosen.usedNanos) && hasFreeThread(queue)) {
+                chosen = queue;
+            }
+        }
+        return chosen;
+    }
+
+    /** Schedules another check if the answer can change although no item ends. */
+    private boolean hasFreeThread(WeightedQueue queue) {
+        if (runningItems.size() < threadCount || extraThreads == null) {
+            return runningItems.size() < threadCount;
+        }
+        int ownCount = 0;
+        int recentCount = 0;
+        for (RunningItem item : runningItems) {
+            if (item.queue().equals(queue)) {
+                ownCount++;
+            } else if (item.thread().getElapsedNanos() - item.startNanos() < MAX_ITEM_NANOS * item.queue().weight / queue.weight) {
+                recentCount++;
+            }
+        }
+        if (ownCount + recentCount >= threadCount && ownCount < threadCount && !checkScheduled) {
+            checkScheduled = true;
+            extraThreads.timer().schedule(CHECK_INTERVAL_MILLIS, this::checkLongItems);
+        }
+        return ownCount + recentCount < threadCount;
+    }
+
+    private synchronized void checkLongItems() {
+        checkScheduled = false;
+        startItems();
+    }
+
+    private void runItem(RunningItem item, Runnable action) {
+        long startNanos = item.thread().getElapsedNanos();
         try {
             action.run();
         } finally {
-            finishItem(thread, queue, thread.getElapsedNanos() - startNanos);
+            finishItem(item, item.thread().getElapsedNanos() - startNanos);
         }
     }
 
-    private synchronized void finishItem(Scheduler thread, WeightedQueue queue, long durationNanos) {
-        queue.usedNanos += durationNanos / queue.weight;
-        queue.busyNanos += durationNanos;
-        idleThreads.push(thread);
+    private synchronized void finishItem(RunningItem item, long durationNanos) {
+        item.queue().usedNanos += durationNanos / item.queue().weight;
+        item.queue().busyNanos += durationNanos;
+        runningItems.remove(item);
+        idleThreads.push(item.thread());
         startItems();
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.runtime.over.OverOperator;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.edge.RowCounter;
 import io.bullpen.exchange.ExchangeOperator;
@@ -75,8 +76,9 @@ final class BoundaryStages {
         FrameGroup tails = tailsByGroupId.computeIfAbsent(
                 group.node().getId(),
                 _ -> new FrameGroup(group.plans(), input.getOriginScope(), group.guard()::guardConsumer));
-        input.addConsumer(
-                member.guard().guardConsumer(tails.addOperator(input, _ -> {}, member.guard()::guardConsumer)));
+        OverOperator tail = tails.addOperator(input, _ -> {}, member.guard()::guardConsumer);
+input.addConsumer(member.guard().guardStoppableConsumer(tail));
+member.guard().addStopAction(tail::stop);
         input.addConsumer(computedRows);
         if (tails.isComplete()) {
             addBoundaries(group, tails, input.getOriginScope());

@@ -79,7 +79,7 @@ final class ExchangeBuilder {
         StageLink link = new BoundedLink(
                 sendingStage.linkTo(getReceivingStage(ends.sorter, input), () -> index),
                 sendingStage::getStep,
-                new OperatorGuard(queryIds, ends.sorter.getTimer()),
+                ends.sorter.createGuard(queryIds),
                 memoryBytes);
         var rows = new RowChannel(plan.routing(), sender, context.location().taskIndex(), link);
         ends.sorter.addChannel(rows);

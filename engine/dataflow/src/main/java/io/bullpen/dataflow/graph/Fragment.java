@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import java.util.Set;
 import io.bullpen.dataflow.graph.edge.RowCounter;
 import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.graph.output.OutputCollector;
@@ -30,6 +31,9 @@ final class Fragment {
     private final BufferPool pool;
     private final WorkQueue queue;
     private final LongSupplier nanoClock;
+private final StoppedQueries stoppedQueries;
+private final OperatorSampler sampler;
+private final List<OperatorGuard> guards = new ArrayList<>();
     private final FragmentGauges gauges = new FragmentGauges();
     private final StageList stages;
     private final Supplier<Long> stateGauge;
@@ -47,11 +51,15 @@ final class Fragment {
     /** The nanoseconds and the computed rows since {@link #takeWork}. A simulated thread takes no time. */
     private final AtomicLong work = new AtomicLong();
 
+private Set<Integer> appliedStops = Set.of();
+
     /** {@code channelIndexes} numbers the channels of the whole graph. */
     Fragment(WorkQueue parentQueue, BufferPool pool, GraphContext context, IntSupplier channelIndexes) {
         this.pool = pool;
         queue = new SerialQueue(parentQueue);
         nanoClock = context.nanoClock();
+stoppedQueries = context.stoppedQueries();
+sampler = context.sampler();
         stages = new StageList(context.location(), channelIndexes);
         stateGauge = gauges.addGauge(0L, stages::measureStateBytes);
         outputs = new OutputCollector(context.pages());
@@ -89,7 +97,21 @@ final class Fragment {
         return stateGauge.get();
     }
 
-    long takeWork() {
+    OperatorGuard createGuard(List<Integer> queryIds) {
+guards.add(new OperatorGuard(queryIds, timer, stoppedQueries));
+return guards.getLast();
+}
+
+/** Stops the operators of the queries that have been stopped since the last call. No operator may be within a batch. */
+void applyStops() {
+Set<Integer> stoppedIds = stoppedQueries.getQueryIds();
+if (stoppedIds.size() > appliedStops.size()) {
+appliedStops = stoppedIds;
+guards.forEach(guard -> guard.applyStops(stoppedIds));
+}
+}
+
+long takeWork() {
         return work.getAndSet(0);
     }
 
@@ -115,6 +137,7 @@ final class Fragment {
                     step.end().timeNanos(),
                     () -> run.runPart(() -> {
                         timer.setClock(clock);
+sampler.addTimer(timer);
                         stage.beginStep(step);
                         input.run();
                     }));
@@ -166,14 +189,16 @@ final class Fragment {
                                 // rank.
                                 () -> queue.executeItem(Long.MIN_VALUE, () -> runPart(() -> {})));
             } catch (RuntimeException | Error failure) {
-                stages.runFailureActions();
+                sampler.removeTimer(timer);
+stages.runFailureActions();
                 output.completeExceptionally(failure);
             }
         }
 
         private Optional<TaskGraph.StageOutput> tryFinishStep(Runnable beginning) {
             long startNanos = nanoClock.getAsLong();
-            beginning.run();
+            applyStops();
+beginning.run();
             if (!stage.tryFinishStep()) {
                 busyNanos += nanoClock.getAsLong() - startNanos;
                 return Optional.empty();
@@ -182,6 +207,7 @@ final class Fragment {
             List<StageMessage> messages = stage.getExchanges().takeMessages();
             busyNanos += nanoClock.getAsLong() - startNanos;
             work.addAndGet(busyNanos + computedRows.getCount());
+sampler.removeTimer(timer);
             return Optional.of(new TaskGraph.StageOutput(messages, chunks, computedRows.takeCount(), busyNanos));
         }
     }

@@ -191,7 +191,7 @@ final class GraphBuilder {
         // An exchange takes its batches in the fragment of its input.
         Fragment fragment = getFragment(
                 node.inputIds().isEmpty() ? node.id() : node.inputIds().getFirst());
-        OperatorGuard guard = new OperatorGuard(queries.listQueryIds(node), fragment.getTimer());
+        OperatorGuard guard = fragment.createGuard(queries.listQueryIds(node));
         fragment.getStages().setGuard(guard);
         // The sender of an exchange counts for the node whose rows it sends.
         fragment.getTimer()
@@ -205,6 +205,7 @@ final class GraphBuilder {
         if (node.operator() instanceof PhysicalOperator.Scan scan) {
             scans.add(new SourceScan(scan.table(), fragment.getPool()));
             fragment.getStages().getStage(0);
+scans.getLast().getOutput().getScope().addConsumer(_ -> fragment.applyStops());
             addOutput(node, scans.getLast().getOutput(), () -> 0, QueryPath.EMPTY);
             return;
         }
@@ -275,14 +276,15 @@ final class GraphBuilder {
     private void addExchange(PhysicalNode node, Fragment sender, NodeOutput input, QueryPath path) {
         Fragment receiver = getFragment(node.id());
         NodeOutput output = input.deriveOutput(node.operator(), receiver.getPool());
-        Fragment sorter = getSorter(node);
+        output.getScope().addConsumer(_ -> receiver.applyStops());
+Fragment sorter = getSorter(node);
         ExchangeOperator exchange = operators.createExchange(
                 node, input, new ExchangeBuilder.Ends(sender, sorter, receiver), output.getScope());
         sender.getStages().addOperator(input, exchange, output);
         sender.addUnmanagedOperator(exchange);
         addOutput(node, output, exchange::getReceiverBytes, path.appendOperator(exchange, receiver.getGauges()));
         if (exchange.hasSlices() && overInputs.isOverInput(node)) {
-            receiver.getStages().setGuard(new OperatorGuard(queries.listQueryIds(node), receiver.getTimer()));
+            receiver.getStages().setGuard(receiver.createGuard(queries.listQueryIds(node)));
             var boundaryStages =
                     new BoundaryStages(node.id(), exchange, output, receiver.getStages(), location.taskCount());
             boundaryStagesByNodeId.put(node.id(), boundaryStages);
@@ -304,7 +306,7 @@ final class GraphBuilder {
         SharedPrefixes.View shared = outputSharing.findView(input, result);
         input.getScope()
                 .addConsumer(
-                        guard.guardConsumer(new ResultOutput(result, input, listener, buffers, outputSharing, shared)));
+                        guard.guardStoppableConsumer(new ResultOutput(result, input, listener, buffers, outputSharing, shared)));
     }
 
     private void broadcastSplitKeys(

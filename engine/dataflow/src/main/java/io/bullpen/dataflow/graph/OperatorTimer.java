@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import java.util.Objects;
 import io.bullpen.environment.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,7 +16,12 @@ final class OperatorTimer {
 
     private final IdentityHashMap<List<Integer>, Counter> countersByQueryIds = new IdentityHashMap<>();
     private final Map<String, List<Counter>> countersByNodeId = new HashMap<>();
-    private Counter current = getCounter(List.of());
+    private final Counter idle = getCounter(List.of());
+
+/** The sampler reads this field and the next without synchronization, and may see an earlier value. */
+private Counter current = idle;
+
+private @Nullable Counter yielded;
     private Map<Integer, Long> inheritedNanos = Map.of();
     private @Nullable Scheduler clock;
     private long lastSwitchNanos;
@@ -23,12 +29,15 @@ final class OperatorTimer {
 
     /** The time of the operators of one plan node. */
     static final class Counter {
-        private long nanos;
+        private final List<Integer> queryIds;
+private long nanos;
+
+Counter(List<Integer> queryIds) { this.queryIds = queryIds; }
     }
 
     /** Returns the counter of {@code queryIds}, which may grow while the graph is built. */
     Counter getCounter(List<Integer> queryIds) {
-        return countersByQueryIds.computeIfAbsent(queryIds, _ -> new Counter());
+        return countersByQueryIds.computeIfAbsent(queryIds, Counter::new);
     }
 
     /** Attributes the time of {@code queryIds}, which is the list of one guard, to a plan node. */
@@ -57,10 +66,16 @@ final class OperatorTimer {
             long nowNanos = clock.getElapsedNanos();
             previous.nanos += nowNanos - lastSwitchNanos;
             lastSwitchNanos = nowNanos;
-            current = next;
-        }
-        return previous;
-    }
+            } current = next; return previous; }
+
+/** Notes the operator that continues in the next work item, or that there is none. */
+void setYieldedCounter(@Nullable Counter counter) { yielded = counter; }
+
+/** Returns the queries of the operator that is running or has yielded. Any thread may call it. */
+List<Integer> getCurrentQueryIds() {
+Counter running = current;
+return (running.equals(idle) ? Objects.requireNonNullElse(yielded, idle) : running).queryIds;
+}
 
     /** Any thread may call it, and may miss the latest time. */
     Map<String, Long> computeNanosByNode() {

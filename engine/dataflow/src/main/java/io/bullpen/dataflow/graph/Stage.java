@@ -120,7 +120,7 @@ final class Stage {
     }
 
     PageList writeState(StateStore store) {
-        return StateFileFormat.writeCheckpoint(statefulNodes, store);
+        return StateFileFormat.writeCheckpoint(statefulNodes.stream().filter(node -> !node.isStopped()).toList(), store);
     }
 
     Step getStep() {

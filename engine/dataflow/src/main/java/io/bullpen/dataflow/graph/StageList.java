@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.edge.StepQueue;
 import io.bullpen.plan.expression.ColumnReference;
@@ -20,7 +21,7 @@ final class StageList {
     private final List<Runnable> failureActions = new ArrayList<>();
     private final TaskLocation location;
     private final IntSupplier channelIndexes;
-    private OperatorGuard guard = new OperatorGuard(List.of(), new OperatorTimer());
+    private OperatorGuard guard = new OperatorGuard(List.of(), new OperatorTimer(), new StoppedQueries());
 
     StageList(TaskLocation location, IntSupplier channelIndexes) {
         this.location = location;
@@ -69,8 +70,9 @@ final class StageList {
 
     /** Adds the {@code operator} that turns {@code input}, which this fragment produces, into {@code output}. */
     void addOperator(NodeOutput input, Operator operator, NodeOutput output) {
-        input.getScope().addConsumer(guard.guardConsumer(operator));
-        getStage(input.getStageIndex()).addListener(guard.guardListener(operator));
+        // Exchanges share their channels.
+input.getScope().addConsumer(operator instanceof ExchangeOperator ? guard.guardConsumer(operator) : guard.guardStoppableConsumer(operator));
+        getStage(input.getStageIndex()).addListener(guard.guardStoppableListener(operator));
         output.setSource(expression -> operator.bindOutput((ColumnReference) expression));
     }
 

@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.sink;
 
+import io.bullpen.dataflow.protocol.QueryStop;
+import java.util.ArrayList;
+import java.util.Set;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
@@ -51,6 +54,11 @@ public final class TransactionalSink implements TaskSink {
     private final Map<Integer, ReadPosition> readPositions = new TreeMap<>();
     private final PositionTracker positions;
     private final OutputCounter counter;
+
+/** The stopped queries that are omitted once the commit in flight has ended. */
+private final List<QueryStop> dueStops = new ArrayList<>();
+
+private final List<QueryStop> stops = new ArrayList<>();
 
     /** Is null from the end of one epoch until the writers of the next are open. */
     private @Nullable OutputWriters writers;
@@ -105,14 +113,25 @@ public final class TransactionalSink implements TaskSink {
         positions.onCatalog(catalog);
         counter.retainQueries(positions.getQueryIds());
         recordedEpochs = epochs;
-        positions.retainOmittedTopics(epochs.listOmittedTopics(), catalog, id.dataflowId());
-        if (!positions.hasOmittedTopics() && isolated.complete(null)) {
+        dueStops.removeIf(stop -> stop.isRecordedIn(catalog));
+stops.removeIf(stop -> stop.isRecordedIn(catalog));
+Set<String> omittedTopics = epochs.listOmittedTopics();
+stops.forEach(stop -> omittedTopics.add(stop.topic()));
+positions.retainOmittedTopics(omittedTopics, catalog, id.dataflowId());
+if (dueStops.isEmpty() && !positions.hasOmittedTopics() && isolated.complete(null)) {
             owner.onCommit();
         }
         tryStartEpoch();
     }
 
-    /** The future also waits until the queries of omitted topics have failed, because no checkpoint may pass their rows. */
+    /** Begins no further transaction with rows of a stopped query. */
+public void omitQuery(QueryStop stop) {
+dueStops.add(stop);
+isolated = isolated.isDone() ? new CompletableFuture<>() : isolated;
+flush();
+}
+
+/** The future also waits until the queries of omitted topics have failed, because no checkpoint may pass their rows. */
     @Override
     public CompletableFuture<Void> addStep(Position end, List<PagedChunk> chunks) {
         positions.addStep(end, chunks);
@@ -153,6 +172,12 @@ public final class TransactionalSink implements TaskSink {
 
     @Override
     public void flush() {
+if (attempt == null && !dueStops.isEmpty()) {
+dueStops.forEach(stop -> positions.omitTopics(Set.of(stop.topic())));
+next.discardQueries(positions::isOmitted);
+stops.addAll(dueStops);
+dueStops.clear();
+}
         if (writers == null || attempt != null || next.isEmpty()) {
             return;
         }
@@ -200,7 +225,7 @@ public final class TransactionalSink implements TaskSink {
     }
 
     public WriterStatus getWriterStatus() {
-        return new WriterStatus(epoch, refusals, positions.getWrittenPosition().timeNanos());
+        return new WriterStatus(epoch, refusals, List.copyOf(stops), positions.getWrittenPosition().timeNanos());
     }
 
     private void addChunk(PagedChunk chunk) {

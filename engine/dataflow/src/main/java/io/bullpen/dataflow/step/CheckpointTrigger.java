@@ -43,7 +43,10 @@ final class CheckpointTrigger {
         requested = true;
     }
 
-    /** Begins an interval now, after the checkpoint of an earlier generation. */
+    /** Notes that the shards hold the state of a failed query. */
+void expediteCheckpoint() { holdsSuspendedState = true; }
+
+/** Begins an interval now, after the checkpoint of an earlier generation. */
     void restartAt(Position inherited) {
         timer.restartAt(inherited);
     }

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.step;
 
+import java.util.Set;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.QueryEntry;
@@ -171,7 +172,8 @@ public final class GraphSwitcher {
                 replaceGraph(catalog, entries.stream().map(QueryEntry::query).toList(), timeNanos);
         pendingRestores.forEach(restore -> restore.accept(complete));
         pendingRestores.clear();
-        entries.forEach(entry -> checkState(complete, entry, start));
+        Set<Integer> stoppedIds = context.stoppedQueries().getQueryIds();
+entries.stream().filter(entry -> !stoppedIds.contains(entry.query().id())).forEach(entry -> checkState(complete, entry, start));
         List<StandingQuery> suspended = entries.stream()
                 .filter(entry -> entry.isSavedAt(timeNanos))
                 .map(QueryEntry::query)

@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.step;
 
+import io.bullpen.dataflow.graph.StoppedQueries;
+import io.bullpen.dataflow.memory.Page;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.OutputPositions;
 import io.bullpen.catalog.QueryEntry;
@@ -31,13 +33,15 @@ public final class OutputRouter {
     private final ShardMap shards;
     private final long maxStepBytes;
     private final OutputPositions committed;
+private final StoppedQueries stoppedQueries;
 
     /** The writer shard of each output, from the error output on. Deriving one walks the query's plan. */
     private final Map<Integer, int[]> writersByQuery = new HashMap<>();
 
     private final Map<Integer, CompressionPolicy> policiesByQuery = new HashMap<>();
 
-    public OutputRouter(int shard, PageStore pages, ShardMap shards, OutputPositions committed, long maxStepBytes) {
+    public OutputRouter(int shard, PageStore pages, ShardMap shards, OutputPositions committed, long maxStepBytes, StoppedQueries stoppedQueries) {
+this.stoppedQueries = stoppedQueries;
         this.shard = shard;
         this.pages = pages;
         this.shards = shards;
@@ -52,7 +56,8 @@ public final class OutputRouter {
             policiesByQuery.keySet().retainAll(catalog.queries().keySet());
         }
         var outgoing = new OutgoingMessages(shard, output.messages(), maxStepBytes);
-        for (PagedChunk chunk : output.chunks()) {
+        stoppedQueries.getPendingReasons().forEach((queryId, reason) -> addStop(outgoing, queryId, reason));
+for (PagedChunk chunk : output.chunks()) {
             QueryEntry entry = Objects.requireNonNull(catalog.queries().get(chunk.queryId()));
             Optional<QueryFailure> failure = catalog.findFailure(entry.topic());
             // No step spans a committed position or an output start, so a step is written whole or not at all.
@@ -75,7 +80,17 @@ public final class OutputRouter {
         return outgoing;
     }
 
-    /** Error records stay as they are, because their writer reads their reasons. */
+    /** Any output can lack rows of a stopped query, and may arrive before that of earlier stages, so each tells all tasks. */
+private void addStop(OutgoingMessages outgoing, int queryId, String reason) {
+for (int task = 0; task < shards.getTaskCount(); task++) {
+var chunk = new PagedChunk(queryId, PagedChunk.STOP_OUTPUT, 0, Page.of(ByteSlice.ofUtf8(reason)));
+if (task == shards.getTask(shard)) { outgoing.addLocalChunk(chunk); } else {
+shards.listShards(task).stream().limit(1).forEach(receiver -> outgoing.addChunk(receiver, chunk, 0));
+}
+}
+}
+
+/** Error records stay as they are, because their writer reads their reasons. */
     private PagedChunk compressChunk(PagedChunk chunk) {
         if (chunk.output() == StandingQuery.ERROR_OUTPUT || chunk.rowCount() < MIN_COMPRESSED_ROWS) {
             return chunk;

@@ -54,7 +54,12 @@ public final class Sequencer {
     /** True if partial aggregates may remain from before {@code lastEnd}, because the step that ended there was no cut. */
     private boolean hasOpenPanes;
 
-    private long nextStepMillis;
+    /** True if the shards build a graph for the next step that is not empty. */
+private boolean needsGraph = true;
+
+private long lastBuildStep;
+private boolean pausedAtCuts;
+private long nextStepMillis;
     /** True if the next step has had to wait for rows. It is then not behind, even if they fill the row budget. */
     private boolean waitedForRows;
 
@@ -125,7 +130,16 @@ public final class Sequencer {
         return lastStep == 0 ? Long.MIN_VALUE : lastEnd.roundUpToTime();
     }
 
-    public void requestCheckpoint() {
+    /** While {@code paused}, no step starts that needs a new graph. */
+public void setPausedAtCuts(boolean paused) { pausedAtCuts = paused; }
+
+/** Returns the last step for which the shards build a graph. */
+public long getLastBuildStep() { return lastBuildStep; }
+
+/** Makes the next possible step a checkpoint. */
+public void expediteCheckpoint() { checkpoints.expediteCheckpoint(); }
+
+public void requestCheckpoint() {
         checkpoints.requestCheckpoint();
     }
 
@@ -163,7 +177,8 @@ public final class Sequencer {
             }
             return;
         }
-        if (hasOpenPanes && cuts.changesTableAt(lastEnd)) {
+        if (pausedAtCuts && needsGraph) { return; }
+if (hasOpenPanes && cuts.changesTableAt(lastEnd)) {
             // A join can follow a pane, whose rows must get the old version.
             // One empty step serves all changes at this time.
             announceStep(lastEnd, false);
@@ -221,6 +236,8 @@ public final class Sequencer {
         checkpoints.onStep(lastEnd, end);
         boolean checkpoint = role instanceof SequencerRole.Active && checkpoints.tryOpenCheckpoint(lastEnd, end);
         lastStep++;
+lastBuildStep = needsGraph && end.isAbove(lastEnd) ? lastStep : lastBuildStep;
+needsGraph = planChange || (needsGraph && lastBuildStep < lastStep);
         spanBudget.startStep(
                 lastStep, lastEnd, end, Objects.requireNonNull(progress).firstRowNanos());
         lastEnd = end;

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.step;
 
+import java.util.function.ObjIntConsumer;
 import io.bullpen.catalog.ShardMap;
 import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.graph.output.OutputChunk;
@@ -34,6 +35,7 @@ public final class StageExchange {
     private final TaskSink sink;
     private final StepHistory history;
     private final Runnable progressListener;
+private final ObjIntConsumer<String> stopListener;
     private final Shuffle shuffle;
     private final SortedMap<Integer, LocalShard> shards = new TreeMap<>();
     private final SortedMap<Long, OpenStep> openSteps = new TreeMap<>();
@@ -48,7 +50,7 @@ public final class StageExchange {
 
     private record LocalShard(InputReceiver receiver, PageStore pages) {}
 
-    private static final class OpenStep {
+    private final class OpenStep {
         final TaskMessage.StepStart announcement;
         /** The output of the stage that the local shards are running, or that is being sent. */
         final List<OutgoingMessages> outgoing = new ArrayList<>();
@@ -68,13 +70,18 @@ public final class StageExchange {
         }
 
         void addChunk(int stage, int sender, PagedChunk chunk) {
+if (chunk.output() == PagedChunk.STOP_OUTPUT) {
+stopListener.accept(chunk.takeChunk().records().decodeUtf8(), chunk.queryId());
+return;
+}
             output.addChunk(stage, sender, chunk);
             receivedBytes += chunk.records().getLength();
         }
     }
 
-    /** {@code progressListener} runs after each finished step. */
-    public StageExchange(TaskLinks links, Scope scope, TaskSink sink, Runnable progressListener) {
+    /** {@code progressListener} runs after each finished step. {@code stopListener} takes the reason and the ID of a stopped query. */
+    public StageExchange(TaskLinks links, Scope scope, TaskSink sink, Runnable progressListener, ObjIntConsumer<String> stopListener) {
+this.stopListener = stopListener;
         this.scope = scope;
         this.sink = sink;
         this.progressListener = progressListener;

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.task;
 
+import io.bullpen.dataflow.protocol.QueryStop;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
@@ -66,9 +67,12 @@ final class RunningTask {
     private final @Nullable Sequencer sequencer;
     private final StepPublisher publisher;
     private final ProgressReporter reporter;
+private final QueryStopper stopper;
+private final Consumer<WriterStatus> writerListener;
 
     private WriterEpochs epochs = WriterEpochs.INITIAL;
-    private long creditedStep;
+    private List<QueryStop> reportedStops = List.of();
+private long creditedStep;
     private long announcedStep;
     private volatile boolean outputFull;
 
@@ -83,7 +87,9 @@ final class RunningTask {
             Consumer<WriterStatus> writerListener) {
         this.task = task;
         this.scope = scope;
-        TaskSettings settings = host.getSettings();
+        this.writerListener = writerListener;
+TaskSettings settings = host.getSettings();
+stopper = new QueryStopper(task.id(), scope, settings);
         links = new TaskLinks(task.id(), task.getGeneration(), host);
         int stepIntervalMillis = settings.computeStepIntervalMillis(task.getTaskCount());
         long maxStepBytes = settings.maxStepBytes() * actors.size();
@@ -118,7 +124,7 @@ final class RunningTask {
                 ? null
                 : new StandbySink(sink, scope, start, MAX_HELD_STEPS * maxStepBytes);
         output = standbySink == null ? sink : standbySink;
-        exchange = new StageExchange(links, scope, output, this::onProgress);
+        exchange = new StageExchange(links, scope, output, this::onProgress, this::onQueryStop);
         CheckpointTimer timer = new CheckpointTimer(scope, start);
         parts = new TaskParts(
                 host,
@@ -130,7 +136,7 @@ final class RunningTask {
                 this::updateCredit,
                 exchange,
                 new ExchangeResources(),
-                timer,
+                timer, stopper,
                 this::onReadProgress);
         for (ShardActor actor : actors) {
             shards.put(actor.getIndex(), actor);
@@ -168,9 +174,8 @@ final class RunningTask {
         TaskId id = task.id();
         DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(id.dataflowId()));
         boolean active = catalog.isActive(id.dataflowId(), id.generation());
-        if (active) {
-            followIsolation(catalog, Objects.requireNonNull(dataflow.generation()));
-        }
+        List<QueryStop> recordedStops = stopper.onCatalog(catalog);
+if (active) { followIsolation(catalog, Objects.requireNonNull(dataflow.generation()), recordedStops); }
         sink.onCatalog(catalog, epochs);
         if (active && standbySink != null && standbySink.isHolding()) {
             takeOver(standbySink, dataflow);
@@ -178,7 +183,8 @@ final class RunningTask {
         executeInShards(shard -> shard.onCatalog(catalog));
         if (sequencer != null) {
             publisher.onCatalog(catalog);
-            sequencer.onCatalog(catalog);
+            sequencer.setPausedAtCuts(stopper.hasPendingStops());
+sequencer.onCatalog(catalog);
         }
         onProgress();
     }
@@ -209,7 +215,8 @@ final class RunningTask {
             case TaskMessage.StepStart start -> {
                 announcedStep = start.step();
                 CompletableFuture<Void> outputCommitted = exchange.openStep(start);
-                counters.recordMaximum(TaskMetric.MAX_PENDING_STEPS, exchange.countOpenSteps());
+                stopper.onStepStart(start);
+counters.recordMaximum(TaskMetric.MAX_PENDING_STEPS, exchange.countOpenSteps());
                 executeInShards(shard -> shard.onStepStart(start, outputCommitted));
             }
         }
@@ -232,7 +239,9 @@ final class RunningTask {
         return exchange.getHistory().listSteps();
     }
 
-    void requestCheckpoint() {
+    void isolateQuery(int queryId, String cause) { stopper.isolateQueries(List.of(queryId), cause); }
+
+void requestCheckpoint() {
         Objects.requireNonNull(sequencer).requestCheckpoint();
     }
 
@@ -290,17 +299,41 @@ final class RunningTask {
     /** The leader reads the last checkpoint when all tasks report the current epoch. */
     private WriterStatus sampleWriterStatus() {
         WriterStatus status = sink.getWriterStatus();
-        return !epochs.failures().isEmpty() && parts.timer().isCommitting()
-                ? new WriterStatus(epochs.first(), List.of(), status.writtenNanos())
-                : status;
-    }
+        if (!epochs.failures().isEmpty() && parts.timer().isCommitting()) {
+return new WriterStatus(epochs.first(), List.of(), List.of(), status.writtenNanos());
+}
+// Shards that built the graph of one cut before and after the failure would not fit each other.
+boolean isBuilding = sequencer != null && exchange.getFinishedStep() < sequencer.getLastBuildStep();
+return isBuilding || parts.timer().isCommitting() ? status.withoutStops() : status;
+}
+
+private void onQueryStop(String reason, int queryId) {
+stopper.receiveStop(queryId, reason).ifPresent(stop -> {
+parts.timer().setSuspended(true);
+if (sequencer != null) { sequencer.setPausedAtCuts(true); }
+sink.omitQuery(stop);
+reportStops();
+});
+}
+
+/** The committed time stands still until the leader has recorded the stops, so they do not wait for a heartbeat. */
+private void reportStops() {
+if (stopper.hasPendingStops()) {
+WriterStatus status = sampleWriterStatus();
+if (!status.stops().equals(reportedStops)) {
+reportedStops = status.stops();
+writerListener.accept(status);
+}
+}
+}
 
     /** The queries of omitted topics fail at the last checkpoint, which must stay the last until their state is copied from it. */
-    private void followIsolation(Catalog catalog, Generation generation) {
+    private void followIsolation(Catalog catalog, Generation generation, List<QueryStop> recordedStops) {
         Set<String> failedTopics = epochs.listOmittedTopics();
         epochs = generation.writers();
         failedTopics.removeAll(epochs.listOmittedTopics());
-        parts.timer().setSuspended(!epochs.failures().isEmpty());
+        recordedStops.forEach(stop -> failedTopics.add(stop.topic()));
+parts.timer().setSuspended(!epochs.failures().isEmpty() || stopper.hasPendingStops());
         if (failedTopics.isEmpty()) {
             return;
         }
@@ -311,9 +344,7 @@ final class RunningTask {
                 executeInShards(shard -> shard.saveFailedQuery(entry, checkpoint));
             }
         }
-        if (sequencer != null) {
-            sequencer.requestCheckpoint();
-        }
+        if (sequencer != null) { sequencer.expediteCheckpoint(); }
     }
 
     private void executeInShards(Consumer<Shard> action) {
@@ -385,6 +416,8 @@ final class RunningTask {
     }
 
     private void onProgress() {
+stopper.onProgress(exchange.getFinishedStep(), counters.getValue(TaskMetric.COMPUTED_ROWS));
+reportStops();
         updateCredit();
         if (readProgressByShard.size() < shards.size()) {
             return;

@@ -31,4 +31,5 @@ record TaskParts(
         StageExchange exchange,
         ExchangeResources exchangeResources,
         CheckpointTimer timer,
+QueryStopper stopper,
         ObjIntConsumer<ReadProgress> progressListener) {}

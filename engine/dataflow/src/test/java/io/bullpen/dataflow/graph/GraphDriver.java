@@ -60,6 +60,8 @@ final class GraphDriver {
     private final List<Runnable> waitingItems = new ArrayList<>();
     private final WorkQueue queue = WorkQueue.ofExecutor(THREAD_POOL == null ? waitingItems::add : THREAD_POOL);
     private final int replicaCount;
+private final StoppedQueries stoppedQueries = new StoppedQueries();
+private int itemsPerStop;
     /** All tasks of the first replica, and then those of the second. */
     private List<DrivenTask> tasks = List.of();
 
@@ -83,7 +85,10 @@ final class GraphDriver {
         replicaCount = memoryRandom.nextInt(3) == 0 ? 2 : 1;
     }
 
-    CollectedOutput runScenario() {
+    /** Stops a random query after about every {@code itemCount} work items. It stays in the plans. */
+StoppedQueries stopRandomQueries(int itemCount) { itemsPerStop = itemCount; return stoppedQueries; }
+
+CollectedOutput runScenario() {
         Deque<EventRow> unreleasedRows = new ArrayDeque<>(scenario.getRows());
         List<Step> pendingSteps = new ArrayList<>();
         Position start = Position.BEGINNING;
@@ -154,9 +159,7 @@ final class GraphDriver {
                     started.get(index).pages,
                     resourcesByWorker.computeIfAbsent(
                             index / taskCount * taskCount + worker, _ -> new ExchangeResources()),
-                    queue,
-                    queue,
-                    () -> 0);
+                    queue, queue, () -> 0, stoppedQueries, new OperatorSampler());
             TaskGraph graph = OperatorGraph.create(plan, scenario.getReferenceRows(), context);
             DrivenTask reader = started.get(index);
             for (int earlier = 0; earlier < getTaskCount(); earlier++) {
@@ -209,7 +212,10 @@ final class GraphDriver {
     /** Runs work items in a random order until {@code future} is done. */
     private <T> T awaitResult(CompletableFuture<T> future) {
         while (THREAD_POOL == null && !future.isDone()) {
-            waitingItems.remove(memoryRandom.nextInt(waitingItems.size())).run();
+            if (itemsPerStop > 0 && memoryRandom.nextInt(itemsPerStop) == 0 && 2 * stoppedQueries.getQueryIds().size() < scenario.getLifetimes().size()) {
+stoppedQueries.addQuery(scenario.getLifetimes().get(memoryRandom.nextInt(scenario.getLifetimes().size())).query().id(), "chosen at random");
+}
+waitingItems.remove(memoryRandom.nextInt(waitingItems.size())).run();
         }
         return Futures.awaitResult(future);
     }

@@ -13,8 +13,8 @@ class OperatorTimerTest {
 
     @Test
     void excludesDownstreamOperatorsAndDividesSharedOnes() {
-        var own = new OperatorGuard(List.of(2), timer).guardConsumer(_ -> clock.nowMillis += 7);
-        var shared = new OperatorGuard(List.of(1, 2), timer).guardConsumer(rowCount -> {
+        var own = new OperatorGuard(List.of(2), timer, new StoppedQueries()).guardConsumer(_ -> clock.nowMillis += 7);
+        var shared = new OperatorGuard(List.of(1, 2), timer, new StoppedQueries()).guardConsumer(rowCount -> {
             clock.nowMillis += 1;
             own.acceptBatch(rowCount);
             clock.nowMillis += 3;

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.over;
 
+import io.bullpen.runtime.RowMask;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.AggregateFunction;
@@ -42,6 +43,9 @@ public final class OverOperator implements Operator {
 
     private @Nullable OperatorCalls functions;
 
+/** Replaces the mask of the input once this operator is stopped. */
+private @Nullable RowMask emptyMask;
+
     OverOperator(
             FrameGroup group,
             List<GroupCall> calls,
@@ -51,7 +55,7 @@ public final class OverOperator implements Operator {
         this.group = group;
         this.input = input;
         this.consumer = consumer;
-        rows = new FrameRows(group.getSource(), input.getPool().createBorrower(), input.getOrigin()::readMask);
+        rows = new FrameRows(group.getSource(), input.getPool().createBorrower(), this::readMask);
         maskEvaluation = guard.apply(_ -> rows.readMask());
         for (GroupCall call : calls) {
             callsByName.put(call.getName(), call);
@@ -65,7 +69,10 @@ public final class OverOperator implements Operator {
         return peers == null;
     }
 
-    /** Returns the fraction of the memory of its group that this operator causes. */
+    /** Takes no row of any later tile, whose batches the caller must not pass on. It is called between tiles. */
+public void stop() { emptyMask = new RowMask(); }
+
+/** Returns the fraction of the memory of its group that this operator causes. */
     public double measureStateFraction() {
         return group.measureFraction(callsByName.values(), getFunctionBytes());
     }
@@ -139,7 +146,11 @@ public final class OverOperator implements Operator {
         }
     }
 
-    private void bindInputs(GroupCall call, UnaryOperator<BatchConsumer> guard) {
+    private long[] readMask() {
+return emptyMask == null ? input.getOrigin().readMask() : emptyMask.getWords();
+}
+
+private void bindInputs(GroupCall call, UnaryOperator<BatchConsumer> guard) {
         if (call.getStorage() != CallStorage.NONE) {
             call.listInputs().forEach(argument -> group.bindValues(argument, guard));
         }

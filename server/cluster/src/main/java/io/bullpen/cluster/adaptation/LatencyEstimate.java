@@ -95,7 +95,10 @@ public final class LatencyEstimate {
         return lastHighMillis < nowMillis;
     }
 
-    /** Returns true if latency has been low for several seconds. */
+    /** Returns the time for which latency has been low. */
+public long getLowMillis() { return nowMillis - lastHighMillis; }
+
+/** Returns true if latency has been low for several seconds. */
     public boolean isSettled() {
         return nowMillis - lastHighMillis >= SETTLING_MILLIS && !hasRecentCut();
     }

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.membership;
 
+import java.util.function.Supplier;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Checkpoint;
@@ -40,6 +41,8 @@ import org.slf4j.LoggerFactory;
  *   <li>{@link DataflowChange.CompleteIsolation} and the failures of the queries at that checkpoint are one transaction.
  * </ol>
  *
+ * <p>A query that the tasks have stopped needs only the last step, because their writers omit it by themselves.
+ *
  * <p>The tasks have passed that checkpoint, so this changes the catalog below their position. Where that could change more than
  * which queries the next graph has, the dataflow restarts instead.
  */
@@ -56,7 +59,10 @@ final class TopicIsolation {
 
     private CompletableFuture<List<String>> lookup = CompletableFuture.completedFuture(List.of());
     private long lookupMillis = Long.MIN_VALUE;
-    private int preparedEpoch;
+    
+/** The epoch or the stops for which the last preparation was started. */
+private @Nullable Object preparedSubject;
+
     private long preparedMillis;
     private GenerationPreparer.@Nullable Preparation preparation;
 
@@ -106,18 +112,26 @@ final class TopicIsolation {
         }
         Optional<Decision> blocked =
                 retireWriters(catalog, dataflow, epochs, pollBlockedTopics(catalog, dataflow, epochs, currentTasks));
-        if (blocked.isPresent()
-                || epochs.failures().isEmpty()
-                || currentTasks.size() < active.tasks().size()) {
-            return blocked;
-        }
-        if (preparedEpoch != epochs.current()) {
-            startPreparation(catalog, dataflow, epochs.current());
-        }
-        return preparation == null
-                ? Optional.empty()
-                : completeIsolation(catalog, dataflow, epochs, preparation, currentTasks);
-    }
+        if (blocked.isPresent() || currentTasks.isEmpty() || currentTasks.size() < active.tasks().size()) { return blocked; }
+List<WriteFailure> stops = epochs.failures().isEmpty() ? listCommonStops(catalog, currentTasks) : List.of();
+if (!epochs.failures().isEmpty()) {
+prepareOnce(dataflow, epochs.current(), () -> preparer.prepareIsolation(catalog, dataflow));
+} else if (!stops.isEmpty()) {
+prepareOnce(dataflow, stops, () -> preparer.prepareStops(catalog, dataflow, describeRefusals(dataflow, stops)));
+} else {
+preparedSubject = null;
+return Optional.empty();
+}
+return preparation == null ? Optional.empty() : completeIsolation(catalog, dataflow, epochs, stops, preparation, currentTasks);
+}
+
+/** Returns the topics of the stopped queries that all {@code tasks} omit, with the reasons. */
+private static List<WriteFailure> listCommonStops(Catalog catalog, List<TaskStatus> tasks) {
+return tasks.getFirst().writer().stops().stream()
+.filter(stop -> !stop.isRecordedIn(catalog) && tasks.stream().allMatch(task -> task.writer().stops().stream().anyMatch(other -> other.queryId() == stop.queryId())))
+.map(stop -> new WriteFailure(stop.topic(), stop.reason()))
+.toList();
+}
 
     /** Returns nothing while most result topics lack replicas, because their outage is then that of the log. */
     private List<WriteFailure> pollBlockedTopics(
@@ -176,13 +190,12 @@ final class TopicIsolation {
     }
 
     /** The other queries commit meanwhile, so a failure does not end the term, and the preparation is repeated. */
-    private void startPreparation(Catalog catalog, DataflowEntry dataflow, int epoch) {
-        preparedEpoch = epoch;
+    private void prepareOnce(DataflowEntry dataflow, Object subject, Supplier<CompletableFuture<GenerationPreparer.Preparation>> starter) {
+if (subject.equals(preparedSubject)) { return; }
+preparedSubject = subject;
         preparation = null;
         term.whenDone(
-                preparer.prepareIsolation(catalog, dataflow),
-                result -> {
-                    if (preparedEpoch == epoch) {
+                starter.get(), result -> { if (subject.equals(preparedSubject)) {
                         preparation = result;
                         preparedMillis = term.getElapsedMillis();
                         preparationListener.run();
@@ -190,18 +203,17 @@ final class TopicIsolation {
                 },
                 failure -> {
                     LOGGER.warn(
-                            "Cannot fence the retired writers of dataflow {} yet: {}",
+                            "Cannot fail the omitted queries of dataflow {} yet: {}",
                             dataflow.id(),
                             failure.getMessage());
-                    term.schedule(SLOW_COMMIT_MILLIS, () -> preparedEpoch = preparedEpoch == epoch ? 0 : preparedEpoch);
+                    term.schedule(SLOW_COMMIT_MILLIS, () -> preparedSubject = subject.equals(preparedSubject) ? null : preparedSubject);
                 });
     }
 
     private Optional<Decision> completeIsolation(
             Catalog catalog,
             DataflowEntry dataflow,
-            WriterEpochs epochs,
-            GenerationPreparer.Preparation prepared,
+            WriterEpochs epochs, List<WriteFailure> stops, GenerationPreparer.Preparation prepared,
             List<TaskStatus> tasks) {
         List<CatalogChange> changes = prepared.queryChanges().apply(catalog);
         Map<String, WriteFailure> failuresByTopic = new TreeMap<>();
@@ -211,8 +223,10 @@ final class TopicIsolation {
                 failuresByTopic.put(failure.topic(), new WriteFailure(failure.topic(), refusal));
             }
         }
-        boolean failsAllOmitted = failuresByTopic.keySet().containsAll(epochs.listOmittedTopics());
-        failuresByTopic.keySet().removeAll(epochs.listOmittedTopics());
+        Set<String> omittedTopics = epochs.listOmittedTopics();
+stops.forEach(stop -> omittedTopics.add(stop.topic()));
+boolean failsAllOmitted = failuresByTopic.keySet().containsAll(omittedTopics);
+failuresByTopic.keySet().removeAll(omittedTopics);
         // The preparation has found further topics, which the tasks still write.
         List<WriteFailure> added = List.copyOf(failuresByTopic.values());
         if (!added.isEmpty()) {
@@ -221,10 +235,7 @@ final class TopicIsolation {
         Checkpoint checkpoint = prepared.recovery().checkpoint();
         Optional<List<CatalogChange>> adapted =
                 adaptChanges(catalog, changes, checkpoint.position().timeNanos());
-        if (prepared.error() != null || !failsAllOmitted || adapted.isEmpty()) {
-            return restartDataflow(dataflow, epochs, List.of());
-        }
-        if (!hasBuiltLastGraph(catalog, dataflow, tasks)) {
+        if (prepared.error() != null || !failsAllOmitted || adapted.isEmpty()) { return restartDataflow(dataflow, epochs, stops); } if (stops.isEmpty() && !hasBuiltLastGraph(catalog, dataflow, tasks)) {
             return term.getElapsedMillis() < preparedMillis + CUT_TIMEOUT_MILLIS
                     ? Optional.empty()
                     : restartDataflow(dataflow, epochs, List.of());

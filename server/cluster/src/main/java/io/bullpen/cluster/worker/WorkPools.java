@@ -1,5 +1,6 @@
 package io.bullpen.cluster.worker;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.WorkPool;
@@ -28,12 +29,13 @@ final class WorkPools {
     private record Assignment(WorkPool pool, WorkQueue queue) {}
 
     /** {@code threadFactory} takes the name of a thread. */
-    WorkPools(int threadCount, Function<String, Scheduler> threadFactory) {
+    WorkPools(int threadCount, Function<String, Scheduler> threadFactory, Scheduler timer) {
+AtomicInteger nextNumber = new AtomicInteger(2 * threadCount);
+var extraThreads = new WorkPool.ExtraThreads(() -> threadFactory.apply("work-" + nextNumber.getAndIncrement()), timer);
         pools = Stream.of(0, threadCount)
                 .map(first -> new WorkPool(IntStream.range(first, first + threadCount)
                         .mapToObj(number -> threadFactory.apply("work-" + number))
-                        .toList()))
-                .toList();
+                        .toList(), extraThreads)).toList();
     }
 
     void assignQueue(TaskId task, boolean active, boolean primary) {

@@ -122,7 +122,7 @@ public final class Worker implements AutoCloseable {
         protocolThreads = IntStream.range(0, Math.ceilDiv(threadCount, THREADS_PER_PROTOCOL_THREAD))
                 .mapToObj(index -> cpuMeter.meterThread(threadFactory.apply("protocol-" + index)))
                 .toList();
-        workPools = new WorkPools(threadCount, threadFactory.andThen(cpuMeter::meterThread));
+        workPools = new WorkPools(threadCount, threadFactory.andThen(cpuMeter::meterThread), environment.scheduler());
         scope = new Scope(environment.scheduler(), environment.fatalErrorHandler());
         catalogLog = new CatalogLog(environment.log(), environment.namespace(), scope, this::onCatalog);
         leaderVerifier = new LeaderVerifier(environment, catalogLog, scope);
@@ -158,7 +158,10 @@ public final class Worker implements AutoCloseable {
         });
     }
 
-    /** Asks the leader to move this worker's tasks. The future completes when it has; callers add a timeout. */
+    /** Makes the task that runs a query move it to a dataflow of its own, as if it had delayed the others. */
+public void isolateQuery(int queryId, String cause) { tasks.values().forEach(task -> task.isolateQuery(queryId, cause)); }
+
+/** Asks the leader to move this worker's tasks. The future completes when it has; callers add a timeout. */
     public CompletableFuture<Void> drainTasks() {
         scope.execute(() -> {
             draining = true;

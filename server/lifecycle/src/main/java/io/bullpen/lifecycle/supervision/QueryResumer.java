@@ -1,5 +1,8 @@
 package io.bullpen.lifecycle.supervision;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Optional;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
@@ -26,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Resumes the queries that were suspended for lack of room, once a returning or new worker has taken tasks. A query that
  * still does not fit is suspended with the higher thread count, so each attempt needs a larger cluster than the last.
- * It also resumes a query whose topic lacked replicas, once they are in sync.
+ * It also resumes a query whose topic lacked replicas, once they are in sync, and an isolated query, once its state is saved.
  */
 final class QueryResumer {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryResumer.class);
@@ -34,13 +37,17 @@ final class QueryResumer {
     /** Threads count from their second poll, so that the tasks of all dataflows can move to them first. */
     private static final int POLL_MILLIS = 10_000;
 
-    static final SessionUser USER = SessionUser.ofTrusted("coordinator");
+    private static final int ISOLATION_POLL_MILLIS = 100;
+private static final int ISOLATION_RETRY_MILLIS = 2000;
+
+static final SessionUser USER = SessionUser.ofTrusted("coordinator");
 
     private final ClusterControl control;
     private final CatalogEditor editor;
     private final LogService log;
     private final Scope term;
-    private int previousThreadCount;
+    private final Map<Integer, Long> retryMillisByQuery = new HashMap<>();
+private int previousThreadCount;
 
     QueryResumer(ClusterControl control, NodeEnvironment environment, Scope term) {
         this.control = control;
@@ -73,7 +80,25 @@ final class QueryResumer {
 
     void start() {
         term.repeatWithDelay(POLL_MILLIS, this::resumeQueries);
-    }
+term.repeatWithDelay(ISOLATION_POLL_MILLIS, this::resumeIsolatedQueries);
+}
+
+private CompletableFuture<?> resumeIsolatedQueries() {
+Catalog catalog = control.getCatalog();
+retryMillisByQuery.values().removeIf(retryMillis -> retryMillis <= term.getElapsedMillis());
+Optional<QueryEntry> due = catalog.queries().values().stream()
+.filter(entry -> entry.suspension() != null && catalog.findIsolation(entry).isPresent())
+.filter(entry -> !retryMillisByQuery.containsKey(entry.query().id()) && hasSavedState(catalog, entry))
+.findFirst();
+due.ifPresent(entry -> retryMillisByQuery.put(entry.query().id(), term.getElapsedMillis() + ISOLATION_RETRY_MILLIS));
+return due.map(entry -> resumeQuery(entry.query().name(), "it is isolated")).orElseGet(() -> CompletableFuture.completedFuture(catalog));
+}
+
+private boolean hasSavedState(Catalog catalog, QueryEntry entry) {
+DataflowEntry dataflow = CatalogLookup.getDataflow(catalog, entry);
+return dataflow.error() == null && (!entry.transfer().savedAtEnd()
+|| entry.isFinishedAt(control.getStatus().findLatestCheckpoint(dataflow).timeNanos()));
+}
 
     private CompletableFuture<?> resumeQueries() {
         int threadCount = countThreadsInUse(control.getCatalog(), control.getStatus());

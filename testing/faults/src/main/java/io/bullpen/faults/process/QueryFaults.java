@@ -43,7 +43,7 @@ record QueryFaults(TestCluster cluster, Consumer<String> log) {
         awaitQuery(name, "failed");
         return () -> {
             executeStatements("ALTER QUERY %s RESUME".formatted(name));
-            awaitQuery(name, "running|catching-up");
+            awaitQuery(name, "running|catching-up|isolated");
             executeStatements("DROP QUERY %s PURGE".formatted(name));
         };
     }
@@ -75,7 +75,7 @@ record QueryFaults(TestCluster cluster, Consumer<String> log) {
         Polling.waitUntil(STATE_TIMEOUT, () -> {
             callCluster(client -> client.visitRows("SHOW QUERIES", row -> {
                 String state = row.getString("state");
-                boolean lacksRows = state.matches("running|catching-up") && row.getLong("rows") == 0;
+                boolean lacksRows = state.matches("running|catching-up|isolated") && row.getLong("rows") == 0;
                 if (row.getString("name").equals(name) && state.matches(statePattern) && !lacksRows) {
                     matches.add(state);
                 }

@@ -39,7 +39,8 @@ public enum Feature {
     SIDE_OUTPUT_PASS,
     SPLIT_TRANSACTION,
     TOPIC_ISOLATION,
-    SLOW_WORKER;
+ISOLATED_QUERY,
+SLOW_WORKER;
 
     boolean occursIn(Catalog catalog, SimulatedCluster cluster) {
         SimulatedLog log = cluster.getLog();
@@ -129,7 +130,8 @@ public enum Feature {
                 catalog.dataflows().values().stream()
                         .anyMatch(dataflow ->
                                 dataflow.proposeGeneration().writers().first() > 0);
-            case SPLIT_TRANSACTION -> log.getSplitCount() > 0;
+            case ISOLATED_QUERY -> catalog.queries().values().stream().anyMatch(entry -> entry.suspension() == null && catalog.findIsolation(entry).isPresent());
+case SPLIT_TRANSACTION -> log.getSplitCount() > 0;
             case SLOW_WORKER ->
                 cluster.findLeader().stream()
                         .flatMap(leader -> leader.getStatus().workers().stream())

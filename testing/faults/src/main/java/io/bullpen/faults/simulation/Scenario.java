@@ -1,5 +1,6 @@
 package io.bullpen.faults.simulation;
 
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
@@ -177,7 +178,8 @@ public final class Scenario {
         scheduleRandomly(random.nextInt(2), client::createAndDropQuery);
         scheduleRandomly(random.nextInt(3), client::createAndReplaceQuery);
         scheduleRandomly(random.nextBoolean() ? random.nextInt(1, 4) : 0, topicFaults::injectFault);
-        runFaults(faultCount);
+        scheduleRandomly(Math.floorMod(faultCount, 2) * random.nextInt(1, 6), this::isolateQuery);
+runFaults(faultCount);
         client.stopStatements();
         standbyFaults.stopFaults();
         checkStepCredits();
@@ -352,7 +354,15 @@ public final class Scenario {
         });
     }
 
-    private void injectBlobFault(SimulatedBlobStore store) {
+    private void isolateQuery() {
+cluster.findLeader().map(leader -> List.copyOf(leader.getCatalog().queries().values())).filter(entries -> !entries.isEmpty()).ifPresent(entries -> {
+QueryEntry entry = entries.get(random.nextInt(entries.size()));
+List<String> workerIds = List.copyOf(CatalogLookup.getDataflow(cluster.findLeader().orElseThrow().getCatalog(), entry).proposeGeneration().listWorkerIds());
+if (!workerIds.isEmpty()) { cluster.isolateQuery(workerIds.get(random.nextInt(workerIds.size())), entry.query().id()); }
+});
+}
+
+private void injectBlobFault(SimulatedBlobStore store) {
         int durationMillis = random.nextInt(1, MAX_FAULT_MILLIS);
         switch (random.nextInt(3)) {
             case 0 -> store.slowDown(random.nextInt(1, 3000), durationMillis);

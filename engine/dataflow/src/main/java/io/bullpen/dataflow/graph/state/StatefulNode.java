@@ -54,6 +54,7 @@ public final class StatefulNode implements Operator {
     private @Nullable OperatorState state;
 
     private boolean isNew;
+private boolean stopped;
     private long reservedBytes;
 
     private StatefulNode(
@@ -129,7 +130,12 @@ public final class StatefulNode implements Operator {
         return isNew;
     }
 
-    /** Returns the size of the state, in memory and on disk. */
+    /** Makes this node ignore all further calls, even in the middle of a step. Its state is neither stored nor inherited. */
+public void stop() { stopped = true; isNew = true; }
+
+public boolean isStopped() { return stopped; }
+
+/** Returns the size of the state, in memory and on disk. */
     @Override
     public long getRetainedBytes() {
         return state == null ? 0 : state.getLiveBytes() + measureHeapBytes() + getKeyShareBytes(state);
@@ -161,6 +167,7 @@ public final class StatefulNode implements Operator {
 
     @Override
     public void beginStep(Step step) {
+if (stopped) { return; }
         OperatorState current = getState();
         isNew = false;
         domain.beginStep(step);
@@ -174,6 +181,7 @@ public final class StatefulNode implements Operator {
 
     @Override
     public void acceptBatch(int rowCount) {
+if (stopped) { return; }
         OperatorState current = getState();
         try {
             operator.acceptBatch(rowCount);
@@ -186,6 +194,7 @@ public final class StatefulNode implements Operator {
 
     @Override
     public boolean tryFinishStep(Step step) {
+if (stopped) { return true; }
         OperatorState current = getState();
         try {
             boolean finished = operator.tryFinishStep(step);
@@ -233,6 +242,7 @@ public final class StatefulNode implements Operator {
 
     /** Returns the state of the few keys that {@code filter} selects, or null if there are none. It is called between steps. */
     public @Nullable ByteSlice exportKeys(KeyFilter filter) {
+if (stopped) { return null; }
         OperatorState current = getState();
         StateTransfers.flushState(operator, current);
         KeyedOperator part = factory.get();
@@ -249,7 +259,7 @@ public final class StatefulNode implements Operator {
 
     /** Adds what {@link #exportKeys} returned in another shard. */
     public void importKeys(ByteSlice exported) {
-        copyKeys(StateTransfers.deserializeState(exported, keyedPlan.listKeyTypes(), store), KeyFilter.ALL);
+        if (!stopped) { copyKeys(StateTransfers.deserializeState(exported, keyedPlan.listKeyTypes(), store), KeyFilter.ALL); }
     }
 
     /** Writes the directory of the spaces, and then the header. */
@@ -314,6 +324,7 @@ public final class StatefulNode implements Operator {
 
     /** Returns the state for a successor, or null if there is none yet. */
     private @Nullable OperatorState takeState() {
+if (stopped) { discardState(); }
         if (state == null) {
             return null;
         }
@@ -330,6 +341,7 @@ public final class StatefulNode implements Operator {
     }
 
     private void markLiveKeys(BitSet keyIds) {
+if (stopped) { return; }
         OperatorState current = getState();
         try {
             operator.markLiveKeys(keyIds);

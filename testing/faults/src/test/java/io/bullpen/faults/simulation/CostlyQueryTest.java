@@ -1,0 +1,119 @@
+package io.bullpen.faults.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bullpen.faults.fixture.ClusterFixture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One of two workers stops {@code sums}, beside the healthy query {@code totals}. */
+class CostlyQueryTest extends ClusterFixture implements ClusterInternals {
+    @Override
+    protected void startWorkers() {
+        cluster.startWorker("worker", 2);
+        cluster.startWorker("second", 1);
+    }
+
+    @BeforeEach
+    void startTwoQueries() {
+        startCluster("off");
+        execute("CREATE QUERY sums AS " + TOTALS.replace("COUNT(*)", "SUM(CHAR_LENGTH(name))"));
+        runFeed(5500);
+    }
+
+    @Test
+    void resumesTheQueryAloneAndMergesItAgainWithoutARestart() {
+        isolateQuery("sums");
+
+        runFeedWithCurrentOutput("totals", 5000);
+        assertThat(getState("sums")).isEqualTo("isolated");
+        assertThat(explainState("sums")).contains("the simulation chose it", "spare capacity");
+        assertThat(getCatalog().dataflows()).hasSize(2);
+
+        runFeedWithCurrentOutput("totals", 15_000);
+        assertBothAreExact();
+        assertThat(getGenerationNumber()).isOne();
+    }
+
+    @Test
+    void waitsLongerBeforeEachFurtherMerge() {
+        isolateQuery("sums");
+        runFeed(22_000);
+        assertThat(getState("sums")).isEqualTo("running");
+
+        isolateQuery("sums");
+        runFeed(20_000);
+        assertThat(getState("sums")).isEqualTo("isolated");
+
+        assertBothAreExact();
+        assertThat(getGenerationNumber()).isOne();
+    }
+
+    @Test
+    void needsNoRestartWhileALaterCutIsRecorded() {
+        execute("CREATE QUERY later WITH ('start' = '2100-01-01 00:00:00') AS SELECT name FROM events");
+        runFeed(500);
+        isolateQuery("sums");
+        execute("CREATE QUERY names AS SELECT name FROM events");
+
+        runFeedWithCurrentOutput("totals", 5000);
+
+        assertThat(getState("sums")).isEqualTo("isolated");
+        assertThat(getGenerationNumber()).isOne();
+    }
+
+    @Test
+    void neverStopsTheLastQuery() {
+        isolateQuery("sums");
+        runFeed(100);
+        isolateQuery("totals");
+
+        runFeedWithCurrentOutput("totals", 5000);
+
+        assertThat(getCatalog().failures()).hasSize(1);
+    }
+
+    @Test
+    void dropsAnIsolatedQuery() {
+        isolateQuery("sums");
+        runFeed(4000);
+
+        execute("DROP QUERY sums");
+        runFeedWithCurrentOutput("totals", 10_000);
+
+        assertThat(getCatalog().dataflows()).hasSize(1);
+        assertOutputEqualsReference();
+    }
+
+    /** The delays reach from the stop to the start of the query's own dataflow. */
+    @ParameterizedTest
+    @CsvSource({"second, 0", "worker, 100", "second, 200", "worker, 400", "second, 900", "coordinator, 100", "coordinator, 400"})
+    void losesAndRepeatsNoRowIfANodeFailsMeanwhile(String node, int delayMillis) {
+        isolateQuery("sums");
+        runFeed(delayMillis);
+
+        cluster.getProcess(node).kill();
+        cluster.restartNode(node);
+        runFeed(15_000);
+
+        assertBothAreExact();
+    }
+
+    private void isolateQuery(String name) {
+        cluster.isolateQuery("worker", getProgress(name).entry().query().id());
+    }
+
+    private void assertBothAreExact() {
+        runFeed(25_000);
+        assertOutputIsCurrent("totals");
+        assertOutputIsCurrent("sums");
+        assertOutputEqualsReference();
+        assertThat(countRecords("bullpen.results.sums")).isEqualTo(countRecords("bullpen.results.totals"));
+    }
+
+    private int getGenerationNumber() {
+        return getProgress("totals").progress().dataflow().generation().number();
+    }
+}
