@@ -159,14 +159,24 @@ public record Catalog(
     }
 
     /** Returns the failure because of which {@code entry} runs in a dataflow of its own, or is about to. */
-public Optional<QueryFailure> findIsolation(QueryEntry entry) {
-return findFailure(entry.topic()).filter(QueryFailure::causesIsolation).filter(failure -> entry.suspension() != null
-? failure.reason().equals(entry.suspension())
-: entry.outputStartNanos() <= Math.max(failure.startNanos(), failure.computeEndNanos())
-&& !Objects.requireNonNull(dataflows.get(entry.dataflowId())).primary());
-}
+    public Optional<QueryFailure> findIsolation(QueryEntry entry) {
+        return findFailure(entry.topic())
+                .filter(QueryFailure::causesIsolation)
+                .filter(failure -> entry.suspension() != null
+                        ? failure.reason().equals(entry.suspension())
+                        : entry.outputStartNanos() <= Math.max(failure.startNanos(), failure.computeEndNanos())
+                                && !Objects.requireNonNull(dataflows.get(entry.dataflowId()))
+                                        .primary());
+    }
 
-/** Returns {@link QueryFailure#computeEarliestSharingNanos} for the query that writes {@code topic}. */
+    /** Returns true if {@code dataflow} runs an isolated query, and so takes no other. */
+    public boolean isolatesQuery(DataflowEntry dataflow) {
+        return !dataflow.primary()
+                && listQueries(dataflow.id()).stream()
+                        .anyMatch(entry -> findIsolation(entry).isPresent());
+    }
+
+    /** Returns {@link QueryFailure#computeEarliestSharingNanos} for the query that writes {@code topic}. */
     public long findEarliestSharingNanos(String topic) {
         return findFailure(topic).map(QueryFailure::computeEarliestSharingNanos).orElse(Long.MIN_VALUE);
     }

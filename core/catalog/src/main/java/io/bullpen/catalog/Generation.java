@@ -312,7 +312,7 @@ public record Generation(
                         placement,
                         replication.withoutReplicas());
             case DataflowChange.CompleteIsolation(Checkpoint checkpoint)
- when state instanceof GenerationState.Running || state instanceof GenerationState.Isolating ->
+            when state instanceof GenerationState.Running || state instanceof GenerationState.Isolating ->
                 new Generation(
                         number,
                         true,

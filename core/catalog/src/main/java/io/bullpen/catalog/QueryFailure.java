@@ -48,9 +48,8 @@ public record QueryFailure(
         @Stored(value = "stalledWriterIds", defaultJson = "[]")
         List<String> stalledWriterIds)
         implements CatalogChange {
-/** Stored reasons begin with it. */
-private static final String ISOLATION_PREFIX = "isolated from the other queries because ";
-
+    /** Stored reasons begin with it. */
+    private static final String ISOLATION_PREFIX = "isolated from the other queries because ";
 
     /** Describes the deletion of a topic in which the suspended {@code writer} had committed all of its output. */
     public static QueryFailure ofDeletedTopic(QueryEntry writer, int lastVersionId) {
@@ -75,12 +74,16 @@ private static final String ISOLATION_PREFIX = "isolated from the other queries 
     }
 
     /** Returns the reason of a failure after which the leader resumes the query in a dataflow of its own. */
-public static String formatIsolationReason(String cause) { return ISOLATION_PREFIX + cause; }
+    public static String formatIsolationReason(String cause) {
+        return ISOLATION_PREFIX + cause;
+    }
 
-/** Returns true if the query is healthy, but has delayed the other queries of its dataflow. */
-public boolean causesIsolation() { return reason.startsWith(ISOLATION_PREFIX); }
+    /** Returns true if the query is healthy, but has delayed the other queries of its dataflow. */
+    public boolean causesIsolation() {
+        return reason.startsWith(ISOLATION_PREFIX);
+    }
 
-public QueryFailure markTopicDeleted() {
+    public QueryFailure markTopicDeleted() {
         return new QueryFailure(
                 topic,
                 reason,

@@ -1,16 +1,14 @@
 package io.bullpen.environment;
 
-import java.util.Objects;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs work items on a fixed set of threads. Queues that have waiting items share the threads' time in proportion to their
@@ -30,34 +28,36 @@ public final class WorkPool {
     private static final long START_COST_NANOS = 100_000;
 
     /** How long a queue waits for an item of another queue of equal weight. It is proportional to the ratio of their weights. */
-private static final long MAX_ITEM_NANOS = 200_000_000;
+    private static final long MAX_ITEM_NANOS = 200_000_000;
 
-private static final int CHECK_INTERVAL_MILLIS = 20;
+    private static final int CHECK_INTERVAL_MILLIS = 20;
 
-private final int threadCount;
-private final @Nullable ExtraThreads extraThreads;
+    private final int threadCount;
+    private final @Nullable ExtraThreads extraThreads;
 
     // This object's monitor guards the remaining fields, and those of the queues.
     /** The thread that became idle last is first, because its caches are warm. */
     private final Deque<Scheduler> idleThreads;
 
     private final List<WeightedQueue> waitingQueues = new ArrayList<>();
-private final List<RunningItem> runningItems = new ArrayList<>();
-private boolean checkScheduled;
+    private final List<RunningItem> runningItems = new ArrayList<>();
+    private boolean checkScheduled;
 
     /** The virtual time of the last item that started. A queue saves no credit while it is empty. */
     private long virtualNanos;
 
     /** {@code timer} is no thread of the pool. */
-public record ExtraThreads(Supplier<Scheduler> factory, Scheduler timer) {}
+    public record ExtraThreads(Supplier<Scheduler> factory, Scheduler timer) {}
 
-private record RunningItem(WeightedQueue queue, Scheduler thread, long startNanos) {}
+    private record RunningItem(WeightedQueue queue, Scheduler thread, long startNanos) {}
 
-/** Creates a pool without extra threads. */
-public WorkPool(List<? extends Scheduler> threads) { this(threads, null); }
+    /** Creates a pool without extra threads. */
+    public WorkPool(List<? extends Scheduler> threads) {
+        this(threads, null);
+    }
 
-public WorkPool(List<? extends Scheduler> threads, @Nullable ExtraThreads extraThreads) {
-this.extraThreads = extraThreads;
+    public WorkPool(List<? extends Scheduler> threads, @Nullable ExtraThreads extraThreads) {
+        this.extraThreads = extraThreads;
         threadCount = threads.size();
         idleThreads = new ArrayDeque<>(threads);
     }
@@ -75,7 +75,9 @@ this.extraThreads = extraThreads;
             }
             virtualNanos = Math.max(virtualNanos, queue.usedNanos);
             queue.usedNanos += START_COST_NANOS / queue.weight;
-            Scheduler thread = idleThreads.isEmpty() ? Objects.requireNonNull(extraThreads).factory().get() : idleThreads.pop();
+            Scheduler thread = idleThreads.isEmpty()
+                    ? Objects.requireNonNull(extraThreads).factory().get()
+                    : idleThreads.pop();
             var item = new RunningItem(queue, thread, thread.getElapsedNanos());
             runningItems.add(item);
             thread.execute(() -> runItem(item, action));
@@ -103,7 +105,8 @@ this.extraThreads = extraThreads;
         for (RunningItem item : runningItems) {
             if (item.queue().equals(queue)) {
                 ownCount++;
-            } else if (item.thread().getElapsedNanos() - item.startNanos() < MAX_ITEM_NANOS * item.queue().weight / queue.weight) {
+            } else if (item.thread().getElapsedNanos() - item.startNanos()
+                    < MAX_ITEM_NANOS * item.queue().weight / queue.weight) {
                 recentCount++;
             }
         }

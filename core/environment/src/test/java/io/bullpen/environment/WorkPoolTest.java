@@ -37,30 +37,32 @@ class WorkPoolTest {
     }
 
     @Test
-void startsAnExtraThreadOnlyBehindALongItemOfAnotherQueue() {
-Queue<Runnable> checks = new ArrayDeque<>();
-Scheduler timer = new ManualThread() {
-@Override
-public void schedule(long delayMillis, Runnable action) { checks.add(action); }
-};
-var shared = new WorkPool(List.of(new ManualThread()), new WorkPool.ExtraThreads(ManualThread::new, timer));
-submitItems(shared.createQueue(WorkPool.BACKGROUND_WEIGHT), 2, 'b');
-Runnable longItem = actions.remove();
-submitItems(shared.createQueue(WorkPool.FOREGROUND_WEIGHT), 3, 'f');
-assertThat(actions).isEmpty();
+    void startsAnExtraThreadOnlyBehindALongItemOfAnotherQueue() {
+        Queue<Runnable> checks = new ArrayDeque<>();
+        Scheduler timer = new ManualThread() {
+            @Override
+            public void schedule(long delayMillis, Runnable action) {
+                checks.add(action);
+            }
+        };
+        var shared = new WorkPool(List.of(new ManualThread()), new WorkPool.ExtraThreads(ManualThread::new, timer));
+        submitItems(shared.createQueue(WorkPool.BACKGROUND_WEIGHT), 2, 'b');
+        Runnable longItem = actions.remove();
+        submitItems(shared.createQueue(WorkPool.FOREGROUND_WEIGHT), 3, 'f');
+        assertThat(actions).isEmpty();
 
-nowMillis += 30;
-checks.remove().run();
-assertThat(actions).hasSize(1);
-runActions();
-assertThat(trace.toString()).isEqualTo("fff");
+        nowMillis += 30;
+        checks.remove().run();
+        assertThat(actions).hasSize(1);
+        runActions();
+        assertThat(trace.toString()).isEqualTo("fff");
 
-longItem.run();
-runActions();
-assertThat(trace.toString()).isEqualTo("fffbb");
-}
+        longItem.run();
+        runActions();
+        assertThat(trace.toString()).isEqualTo("fffbb");
+    }
 
-@Test
+    @Test
     void givesNoCreditForIdleTime() {
         WorkQueue idle = pool.createQueue(WorkPool.FOREGROUND_WEIGHT);
         WorkQueue busy = pool.createQueue(WorkPool.FOREGROUND_WEIGHT);

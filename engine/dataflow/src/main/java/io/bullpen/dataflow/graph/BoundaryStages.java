@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.runtime.over.OverOperator;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.edge.RowCounter;
 import io.bullpen.exchange.ExchangeOperator;
@@ -10,6 +9,7 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.over.FrameGroup;
+import io.bullpen.runtime.over.OverOperator;
 import io.bullpen.runtime.over.SliceBoundaries;
 import java.util.HashMap;
 import java.util.Map;
@@ -77,8 +77,8 @@ final class BoundaryStages {
                 group.node().getId(),
                 _ -> new FrameGroup(group.plans(), input.getOriginScope(), group.guard()::guardConsumer));
         OverOperator tail = tails.addOperator(input, _ -> {}, member.guard()::guardConsumer);
-input.addConsumer(member.guard().guardStoppableConsumer(tail));
-member.guard().addStopAction(tail::stop);
+        input.addConsumer(member.guard().guardStoppableConsumer(tail));
+        member.guard().addStopAction(tail::stop);
         input.addConsumer(computedRows);
         if (tails.isComplete()) {
             addBoundaries(group, tails, input.getOriginScope());

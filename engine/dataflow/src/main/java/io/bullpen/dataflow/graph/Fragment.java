@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import java.util.Set;
 import io.bullpen.dataflow.graph.edge.RowCounter;
 import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.graph.output.OutputCollector;
@@ -16,6 +15,7 @@ import io.bullpen.runtime.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
@@ -31,9 +31,9 @@ final class Fragment {
     private final BufferPool pool;
     private final WorkQueue queue;
     private final LongSupplier nanoClock;
-private final StoppedQueries stoppedQueries;
-private final OperatorSampler sampler;
-private final List<OperatorGuard> guards = new ArrayList<>();
+    private final StoppedQueries stoppedQueries;
+    private final OperatorSampler sampler;
+    private final List<OperatorGuard> guards = new ArrayList<>();
     private final FragmentGauges gauges = new FragmentGauges();
     private final StageList stages;
     private final Supplier<Long> stateGauge;
@@ -51,15 +51,15 @@ private final List<OperatorGuard> guards = new ArrayList<>();
     /** The nanoseconds and the computed rows since {@link #takeWork}. A simulated thread takes no time. */
     private final AtomicLong work = new AtomicLong();
 
-private Set<Integer> appliedStops = Set.of();
+    private Set<Integer> appliedStops = Set.of();
 
     /** {@code channelIndexes} numbers the channels of the whole graph. */
     Fragment(WorkQueue parentQueue, BufferPool pool, GraphContext context, IntSupplier channelIndexes) {
         this.pool = pool;
         queue = new SerialQueue(parentQueue);
         nanoClock = context.nanoClock();
-stoppedQueries = context.stoppedQueries();
-sampler = context.sampler();
+        stoppedQueries = context.stoppedQueries();
+        sampler = context.sampler();
         stages = new StageList(context.location(), channelIndexes);
         stateGauge = gauges.addGauge(0L, stages::measureStateBytes);
         outputs = new OutputCollector(context.pages());
@@ -98,20 +98,20 @@ sampler = context.sampler();
     }
 
     OperatorGuard createGuard(List<Integer> queryIds) {
-guards.add(new OperatorGuard(queryIds, timer, stoppedQueries));
-return guards.getLast();
-}
+        guards.add(new OperatorGuard(queryIds, timer, stoppedQueries));
+        return guards.getLast();
+    }
 
-/** Stops the operators of the queries that have been stopped since the last call. No operator may be within a batch. */
-void applyStops() {
-Set<Integer> stoppedIds = stoppedQueries.getQueryIds();
-if (stoppedIds.size() > appliedStops.size()) {
-appliedStops = stoppedIds;
-guards.forEach(guard -> guard.applyStops(stoppedIds));
-}
-}
+    /** Stops the operators of the queries that have been stopped since the last call. No operator may be within a batch. */
+    void applyStops() {
+        Set<Integer> stoppedIds = stoppedQueries.getQueryIds();
+        if (stoppedIds.size() > appliedStops.size()) {
+            appliedStops = stoppedIds;
+            guards.forEach(guard -> guard.applyStops(stoppedIds));
+        }
+    }
 
-long takeWork() {
+    long takeWork() {
         return work.getAndSet(0);
     }
 
@@ -137,7 +137,7 @@ long takeWork() {
                     step.end().timeNanos(),
                     () -> run.runPart(() -> {
                         timer.setClock(clock);
-sampler.addTimer(timer);
+                        sampler.addTimer(timer);
                         stage.beginStep(step);
                         input.run();
                     }));
@@ -190,7 +190,7 @@ sampler.addTimer(timer);
                                 () -> queue.executeItem(Long.MIN_VALUE, () -> runPart(() -> {})));
             } catch (RuntimeException | Error failure) {
                 sampler.removeTimer(timer);
-stages.runFailureActions();
+                stages.runFailureActions();
                 output.completeExceptionally(failure);
             }
         }
@@ -198,7 +198,7 @@ stages.runFailureActions();
         private Optional<TaskGraph.StageOutput> tryFinishStep(Runnable beginning) {
             long startNanos = nanoClock.getAsLong();
             applyStops();
-beginning.run();
+            beginning.run();
             if (!stage.tryFinishStep()) {
                 busyNanos += nanoClock.getAsLong() - startNanos;
                 return Optional.empty();
@@ -207,7 +207,7 @@ beginning.run();
             List<StageMessage> messages = stage.getExchanges().takeMessages();
             busyNanos += nanoClock.getAsLong() - startNanos;
             work.addAndGet(busyNanos + computedRows.getCount());
-sampler.removeTimer(timer);
+            sampler.removeTimer(timer);
             return Optional.of(new TaskGraph.StageOutput(messages, chunks, computedRows.takeCount(), busyNanos));
         }
     }

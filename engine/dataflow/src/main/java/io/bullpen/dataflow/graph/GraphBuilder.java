@@ -205,7 +205,7 @@ final class GraphBuilder {
         if (node.operator() instanceof PhysicalOperator.Scan scan) {
             scans.add(new SourceScan(scan.table(), fragment.getPool()));
             fragment.getStages().getStage(0);
-scans.getLast().getOutput().getScope().addConsumer(_ -> fragment.applyStops());
+            scans.getLast().getOutput().getScope().addConsumer(_ -> fragment.applyStops());
             addOutput(node, scans.getLast().getOutput(), () -> 0, QueryPath.EMPTY);
             return;
         }
@@ -277,7 +277,7 @@ scans.getLast().getOutput().getScope().addConsumer(_ -> fragment.applyStops());
         Fragment receiver = getFragment(node.id());
         NodeOutput output = input.deriveOutput(node.operator(), receiver.getPool());
         output.getScope().addConsumer(_ -> receiver.applyStops());
-Fragment sorter = getSorter(node);
+        Fragment sorter = getSorter(node);
         ExchangeOperator exchange = operators.createExchange(
                 node, input, new ExchangeBuilder.Ends(sender, sorter, receiver), output.getScope());
         sender.getStages().addOperator(input, exchange, output);
@@ -305,8 +305,8 @@ Fragment sorter = getSorter(node);
         RowErrorListener listener = queries.bindErrorListener(node, input, input.getScope(), canFail, outputs);
         SharedPrefixes.View shared = outputSharing.findView(input, result);
         input.getScope()
-                .addConsumer(
-                        guard.guardStoppableConsumer(new ResultOutput(result, input, listener, buffers, outputSharing, shared)));
+                .addConsumer(guard.guardStoppableConsumer(
+                        new ResultOutput(result, input, listener, buffers, outputSharing, shared)));
     }
 
     private void broadcastSplitKeys(

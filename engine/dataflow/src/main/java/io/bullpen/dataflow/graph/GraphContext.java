@@ -19,11 +19,19 @@ public record GraphContext(
         ExchangeResources exchanges,
         WorkQueue sourceQueue,
         WorkQueue queue,
-        LongSupplier nanoClock, StoppedQueries stoppedQueries, OperatorSampler sampler) {
-/** Creates the context of graphs whose queries are never stopped. */
-public GraphContext(TaskLocation location, PageStore pages, ExchangeResources exchanges, WorkQueue sourceQueue, WorkQueue queue, LongSupplier nanoClock) {
-this(location, pages, exchanges, sourceQueue, queue, nanoClock, new StoppedQueries(), new OperatorSampler());
-}
+        LongSupplier nanoClock,
+        StoppedQueries stoppedQueries,
+        OperatorSampler sampler) {
+    /** Creates the context of graphs whose queries are never stopped. */
+    public GraphContext(
+            TaskLocation location,
+            PageStore pages,
+            ExchangeResources exchanges,
+            WorkQueue sourceQueue,
+            WorkQueue queue,
+            LongSupplier nanoClock) {
+        this(location, pages, exchanges, sourceQueue, queue, nanoClock, new StoppedQueries(), new OperatorSampler());
+    }
 
     /** Returns the context of graphs that do all of their work on the calling thread. */
     public static GraphContext ofCallingThread(TaskLocation location, PageStore pages, ExchangeResources exchanges) {

@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import org.jspecify.annotations.Nullable;
 import io.bullpen.data.QueryException;
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.runtime.BatchConsumer;
@@ -11,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Attributes the failures and the time of one plan node to {@code queryIds}, the queries downstream of it. When all of those are

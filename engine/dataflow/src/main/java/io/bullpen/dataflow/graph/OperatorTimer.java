@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import java.util.Objects;
 import io.bullpen.environment.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the time of a graph's operators, each without the operators that it calls. */
@@ -18,10 +18,10 @@ final class OperatorTimer {
     private final Map<String, List<Counter>> countersByNodeId = new HashMap<>();
     private final Counter idle = getCounter(List.of());
 
-/** The sampler reads this field and the next without synchronization, and may see an earlier value. */
-private Counter current = idle;
+    /** The sampler reads this field and the next without synchronization, and may see an earlier value. */
+    private Counter current = idle;
 
-private @Nullable Counter yielded;
+    private @Nullable Counter yielded;
     private Map<Integer, Long> inheritedNanos = Map.of();
     private @Nullable Scheduler clock;
     private long lastSwitchNanos;
@@ -30,9 +30,11 @@ private @Nullable Counter yielded;
     /** The time of the operators of one plan node. */
     static final class Counter {
         private final List<Integer> queryIds;
-private long nanos;
+        private long nanos;
 
-Counter(List<Integer> queryIds) { this.queryIds = queryIds; }
+        Counter(List<Integer> queryIds) {
+            this.queryIds = queryIds;
+        }
     }
 
     /** Returns the counter of {@code queryIds}, which may grow while the graph is built. */
@@ -66,16 +68,21 @@ Counter(List<Integer> queryIds) { this.queryIds = queryIds; }
             long nowNanos = clock.getElapsedNanos();
             previous.nanos += nowNanos - lastSwitchNanos;
             lastSwitchNanos = nowNanos;
-            } current = next; return previous; }
+        }
+        current = next;
+        return previous;
+    }
 
-/** Notes the operator that continues in the next work item, or that there is none. */
-void setYieldedCounter(@Nullable Counter counter) { yielded = counter; }
+    /** Notes the operator that continues in the next work item, or that there is none. */
+    void setYieldedCounter(@Nullable Counter counter) {
+        yielded = counter;
+    }
 
-/** Returns the queries of the operator that is running or has yielded. Any thread may call it. */
-List<Integer> getCurrentQueryIds() {
-Counter running = current;
-return (running.equals(idle) ? Objects.requireNonNullElse(yielded, idle) : running).queryIds;
-}
+    /** Returns the queries of the operator that is running or has yielded. Any thread may call it. */
+    List<Integer> getCurrentQueryIds() {
+        Counter running = current;
+        return (running.equals(idle) ? Objects.requireNonNullElse(yielded, idle) : running).queryIds;
+    }
 
     /** Any thread may call it, and may miss the latest time. */
     Map<String, Long> computeNanosByNode() {

@@ -44,7 +44,7 @@ final class OverGroups {
         Group group = groupsById.computeIfAbsent(groupId, _ -> createGroup(groupId, fragment, input));
         OverOperator operator = group.frames().addOperator(input.getScope(), output.getScope(), guard::guardConsumer);
         fragment.getStages().addOperator(input, operator, output);
-guard.addStopAction(operator::stop);
+        guard.addStopAction(operator::stop);
         if (group.frames().isComplete()) {
             input.getScope().getOriginScope().addConsumer(group.guard().guardConsumer(group.node()));
             fragment.getStages()
@@ -60,11 +60,10 @@ guard.addStopAction(operator::stop);
         List<PhysicalOperator.Over> plans = members.stream()
                 .map(member -> (PhysicalOperator.Over) member.operator())
                 .toList();
-        OperatorGuard guard = fragment.createGuard(
-                members.stream()
-                        .flatMap(member -> queries.listQueryIds(member).stream())
-                        .distinct()
-                        .toList());
+        OperatorGuard guard = fragment.createGuard(members.stream()
+                .flatMap(member -> queries.listQueryIds(member).stream())
+                .distinct()
+                .toList());
         fragment.getTimer().assignCounter(guard.queryIds(), members.getFirst().id());
         var frames = new FrameGroup(plans, input.getScope().getOriginScope(), guard::guardConsumer);
         List<String> memberIds = members.stream().map(PhysicalNode::id).toList();

@@ -120,7 +120,8 @@ final class Stage {
     }
 
     PageList writeState(StateStore store) {
-        return StateFileFormat.writeCheckpoint(statefulNodes.stream().filter(node -> !node.isStopped()).toList(), store);
+        return StateFileFormat.writeCheckpoint(
+                statefulNodes.stream().filter(node -> !node.isStopped()).toList(), store);
     }
 
     Step getStep() {

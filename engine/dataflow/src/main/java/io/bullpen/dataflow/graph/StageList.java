@@ -1,8 +1,8 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.edge.StepQueue;
+import io.bullpen.exchange.ExchangeOperator;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.Operator;
@@ -71,7 +71,11 @@ final class StageList {
     /** Adds the {@code operator} that turns {@code input}, which this fragment produces, into {@code output}. */
     void addOperator(NodeOutput input, Operator operator, NodeOutput output) {
         // Exchanges share their channels.
-input.getScope().addConsumer(operator instanceof ExchangeOperator ? guard.guardConsumer(operator) : guard.guardStoppableConsumer(operator));
+        input.getScope()
+                .addConsumer(
+                        operator instanceof ExchangeOperator
+                                ? guard.guardConsumer(operator)
+                                : guard.guardStoppableConsumer(operator));
         getStage(input.getStageIndex()).addListener(guard.guardStoppableListener(operator));
         output.setSource(expression -> operator.bindOutput((ColumnReference) expression));
     }

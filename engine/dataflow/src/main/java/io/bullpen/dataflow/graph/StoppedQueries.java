@@ -64,8 +64,7 @@ public final class StoppedQueries {
         reasons.put(id, reason);
         // A shard that has skipped an operator must find the reason, so this write comes first.
         pendingReasons = reasons;
-        queryIds = Stream.concat(queryIds.stream(), Stream.of(id))
-                .collect(Collectors.toUnmodifiableSet());
+        queryIds = Stream.concat(queryIds.stream(), Stream.of(id)).collect(Collectors.toUnmodifiableSet());
     }
 
     /** Notes that the catalog has the failure of a query. */

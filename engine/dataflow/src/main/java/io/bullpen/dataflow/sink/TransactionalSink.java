@@ -1,8 +1,5 @@
 package io.bullpen.dataflow.sink;
 
-import io.bullpen.dataflow.protocol.QueryStop;
-import java.util.ArrayList;
-import java.util.Set;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
@@ -14,6 +11,7 @@ import io.bullpen.catalog.WriterPosition;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.memory.Page;
+import io.bullpen.dataflow.protocol.QueryStop;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.WriterStatus;
@@ -24,8 +22,10 @@ import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.plan.physical.StandingQuery;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -55,10 +55,10 @@ public final class TransactionalSink implements TaskSink {
     private final PositionTracker positions;
     private final OutputCounter counter;
 
-/** The stopped queries that are omitted once the commit in flight has ended. */
-private final List<QueryStop> dueStops = new ArrayList<>();
+    /** The stopped queries that are omitted once the commit in flight has ended. */
+    private final List<QueryStop> dueStops = new ArrayList<>();
 
-private final List<QueryStop> stops = new ArrayList<>();
+    private final List<QueryStop> stops = new ArrayList<>();
 
     /** Is null from the end of one epoch until the writers of the next are open. */
     private @Nullable OutputWriters writers;
@@ -114,24 +114,24 @@ private final List<QueryStop> stops = new ArrayList<>();
         counter.retainQueries(positions.getQueryIds());
         recordedEpochs = epochs;
         dueStops.removeIf(stop -> stop.isRecordedIn(catalog));
-stops.removeIf(stop -> stop.isRecordedIn(catalog));
-Set<String> omittedTopics = epochs.listOmittedTopics();
-stops.forEach(stop -> omittedTopics.add(stop.topic()));
-positions.retainOmittedTopics(omittedTopics, catalog, id.dataflowId());
-if (dueStops.isEmpty() && !positions.hasOmittedTopics() && isolated.complete(null)) {
+        stops.removeIf(stop -> stop.isRecordedIn(catalog));
+        Set<String> omittedTopics = epochs.listOmittedTopics();
+        stops.forEach(stop -> omittedTopics.add(stop.topic()));
+        positions.retainOmittedTopics(omittedTopics, catalog, id.dataflowId());
+        if (dueStops.isEmpty() && !positions.hasOmittedTopics() && isolated.complete(null)) {
             owner.onCommit();
         }
         tryStartEpoch();
     }
 
     /** Begins no further transaction with rows of a stopped query. */
-public void omitQuery(QueryStop stop) {
-dueStops.add(stop);
-isolated = isolated.isDone() ? new CompletableFuture<>() : isolated;
-flush();
-}
+    public void omitQuery(QueryStop stop) {
+        dueStops.add(stop);
+        isolated = isolated.isDone() ? new CompletableFuture<>() : isolated;
+        flush();
+    }
 
-/** The future also waits until the queries of omitted topics have failed, because no checkpoint may pass their rows. */
+    /** The future also waits until the queries of omitted topics have failed, because no checkpoint may pass their rows. */
     @Override
     public CompletableFuture<Void> addStep(Position end, List<PagedChunk> chunks) {
         positions.addStep(end, chunks);
@@ -172,12 +172,12 @@ flush();
 
     @Override
     public void flush() {
-if (attempt == null && !dueStops.isEmpty()) {
-dueStops.forEach(stop -> positions.omitTopics(Set.of(stop.topic())));
-next.discardQueries(positions::isOmitted);
-stops.addAll(dueStops);
-dueStops.clear();
-}
+        if (attempt == null && !dueStops.isEmpty()) {
+            dueStops.forEach(stop -> positions.omitTopics(Set.of(stop.topic())));
+            next.discardQueries(positions::isOmitted);
+            stops.addAll(dueStops);
+            dueStops.clear();
+        }
         if (writers == null || attempt != null || next.isEmpty()) {
             return;
         }
@@ -225,7 +225,11 @@ dueStops.clear();
     }
 
     public WriterStatus getWriterStatus() {
-        return new WriterStatus(epoch, refusals, List.copyOf(stops), positions.getWrittenPosition().timeNanos());
+        return new WriterStatus(
+                epoch,
+                refusals,
+                List.copyOf(stops),
+                positions.getWrittenPosition().timeNanos());
     }
 
     private void addChunk(PagedChunk chunk) {

@@ -44,9 +44,11 @@ final class CheckpointTrigger {
     }
 
     /** Notes that the shards hold the state of a failed query. */
-void expediteCheckpoint() { holdsSuspendedState = true; }
+    void expediteCheckpoint() {
+        holdsSuspendedState = true;
+    }
 
-/** Begins an interval now, after the checkpoint of an earlier generation. */
+    /** Begins an interval now, after the checkpoint of an earlier generation. */
     void restartAt(Position inherited) {
         timer.restartAt(inherited);
     }

@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.step;
 
-import java.util.Set;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.QueryEntry;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -173,7 +173,9 @@ public final class GraphSwitcher {
         pendingRestores.forEach(restore -> restore.accept(complete));
         pendingRestores.clear();
         Set<Integer> stoppedIds = context.stoppedQueries().getQueryIds();
-entries.stream().filter(entry -> !stoppedIds.contains(entry.query().id())).forEach(entry -> checkState(complete, entry, start));
+        entries.stream()
+                .filter(entry -> !stoppedIds.contains(entry.query().id()))
+                .forEach(entry -> checkState(complete, entry, start));
         List<StandingQuery> suspended = entries.stream()
                 .filter(entry -> entry.isSavedAt(timeNanos))
                 .map(QueryEntry::query)

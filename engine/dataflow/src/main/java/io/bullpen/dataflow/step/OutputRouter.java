@@ -1,7 +1,5 @@
 package io.bullpen.dataflow.step;
 
-import io.bullpen.dataflow.graph.StoppedQueries;
-import io.bullpen.dataflow.memory.Page;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.OutputPositions;
 import io.bullpen.catalog.QueryEntry;
@@ -11,8 +9,10 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Position;
 import io.bullpen.data.lz4.CompressionPolicy;
 import io.bullpen.data.lz4.RecordsCompressor;
+import io.bullpen.dataflow.graph.StoppedQueries;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.graph.output.PagedChunk;
+import io.bullpen.dataflow.memory.Page;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.HashMap;
@@ -33,15 +33,21 @@ public final class OutputRouter {
     private final ShardMap shards;
     private final long maxStepBytes;
     private final OutputPositions committed;
-private final StoppedQueries stoppedQueries;
+    private final StoppedQueries stoppedQueries;
 
     /** The writer shard of each output, from the error output on. Deriving one walks the query's plan. */
     private final Map<Integer, int[]> writersByQuery = new HashMap<>();
 
     private final Map<Integer, CompressionPolicy> policiesByQuery = new HashMap<>();
 
-    public OutputRouter(int shard, PageStore pages, ShardMap shards, OutputPositions committed, long maxStepBytes, StoppedQueries stoppedQueries) {
-this.stoppedQueries = stoppedQueries;
+    public OutputRouter(
+            int shard,
+            PageStore pages,
+            ShardMap shards,
+            OutputPositions committed,
+            long maxStepBytes,
+            StoppedQueries stoppedQueries) {
+        this.stoppedQueries = stoppedQueries;
         this.shard = shard;
         this.pages = pages;
         this.shards = shards;
@@ -57,7 +63,7 @@ this.stoppedQueries = stoppedQueries;
         }
         var outgoing = new OutgoingMessages(shard, output.messages(), maxStepBytes);
         stoppedQueries.getPendingReasons().forEach((queryId, reason) -> addStop(outgoing, queryId, reason));
-for (PagedChunk chunk : output.chunks()) {
+        for (PagedChunk chunk : output.chunks()) {
             QueryEntry entry = Objects.requireNonNull(catalog.queries().get(chunk.queryId()));
             Optional<QueryFailure> failure = catalog.findFailure(entry.topic());
             // No step spans a committed position or an output start, so a step is written whole or not at all.
@@ -81,16 +87,18 @@ for (PagedChunk chunk : output.chunks()) {
     }
 
     /** Any output can lack rows of a stopped query, and may arrive before that of earlier stages, so each tells all tasks. */
-private void addStop(OutgoingMessages outgoing, int queryId, String reason) {
-for (int task = 0; task < shards.getTaskCount(); task++) {
-var chunk = new PagedChunk(queryId, PagedChunk.STOP_OUTPUT, 0, Page.of(ByteSlice.ofUtf8(reason)));
-if (task == shards.getTask(shard)) { outgoing.addLocalChunk(chunk); } else {
-shards.listShards(task).stream().limit(1).forEach(receiver -> outgoing.addChunk(receiver, chunk, 0));
-}
-}
-}
+    private void addStop(OutgoingMessages outgoing, int queryId, String reason) {
+        for (int task = 0; task < shards.getTaskCount(); task++) {
+            var chunk = new PagedChunk(queryId, PagedChunk.STOP_OUTPUT, 0, Page.of(ByteSlice.ofUtf8(reason)));
+            if (task == shards.getTask(shard)) {
+                outgoing.addLocalChunk(chunk);
+            } else {
+                shards.listShards(task).stream().limit(1).forEach(receiver -> outgoing.addChunk(receiver, chunk, 0));
+            }
+        }
+    }
 
-/** Error records stay as they are, because their writer reads their reasons. */
+    /** Error records stay as they are, because their writer reads their reasons. */
     private PagedChunk compressChunk(PagedChunk chunk) {
         if (chunk.output() == StandingQuery.ERROR_OUTPUT || chunk.rowCount() < MIN_COMPRESSED_ROWS) {
             return chunk;

@@ -17,7 +17,11 @@ public final class RowBudget {
     /** On a saturated network, a step that waits longer would delay commits by as much, and gain nothing. */
     private static final long MAX_WAIT_MILLIS = 3000;
 
+    /** A drop waits for the steps in progress, whose time can grow with the square of their rows. */
+    private static final int MAX_CATCH_UP_GROWTH = 2;
+
     private final TaskSettings settings;
+    private final boolean catchesUp;
     private final LongSupplier waitMillis;
     private final NavigableMap<Long, Long> startMillisByStep = new TreeMap<>();
     private final NavigableMap<Long, Integer> budgetsOfFullSteps = new TreeMap<>();
@@ -27,6 +31,12 @@ public final class RowBudget {
 
     /** {@code waitMillis} is a clock that stops while the task computes, because smaller steps would add to that time. */
     RowBudget(TaskSettings settings, LongSupplier waitMillis) {
+        this(settings, waitMillis, /* catchesUp= */ false);
+    }
+
+    /** If the dataflow {@code catchesUp}, the budget grows slowly, and a late step can reduce it below the initial one. */
+    RowBudget(TaskSettings settings, LongSupplier waitMillis, boolean catchesUp) {
+        this.catchesUp = catchesUp;
         this.waitMillis = waitMillis;
         this.settings = settings;
         currentRows = getInitialRows(settings);
@@ -59,7 +69,8 @@ public final class RowBudget {
         long stepRows = budget == null ? currentRows : budget;
         double room = (double) settings.maxStepBytes() / Math.max(1, byteCount);
         // Output that grows with the square of the rows then takes at most four times the limit.
-        long fittingRows = (long) (stepRows * Math.min(room, Math.min(MAX_GROWTH, 2 * Math.sqrt(room))));
+        long fittingRows = (long) (stepRows
+                * Math.min(room, Math.min(catchesUp ? MAX_CATCH_UP_GROWTH : MAX_GROWTH, 2 * Math.sqrt(room))));
         int rows = Math.clamp(
                 Math.min(fittingRows, timelyRows), Math.max(1, settings.maxStepRows() / 256), settings.maxStepRows());
         targetRows = step == observedStep ? Math.min(targetRows, rows) : rows;
@@ -76,6 +87,7 @@ public final class RowBudget {
                 Math.max(1, waitMillis.getAsLong() - finished.firstEntry().getValue());
         finished.clear();
         long stepRows = budgetsOfFullSteps.getOrDefault(step, currentRows);
-        return Math.max(getInitialRows(settings), stepRows * MAX_WAIT_MILLIS / stepMillis);
+        return Math.max(
+                Math.ceilDiv(getInitialRows(settings), catchesUp ? 4 : 1), stepRows * MAX_WAIT_MILLIS / stepMillis);
     }
 }

@@ -55,11 +55,11 @@ public final class Sequencer {
     private boolean hasOpenPanes;
 
     /** True if the shards build a graph for the next step that is not empty. */
-private boolean needsGraph = true;
+    private boolean needsGraph = true;
 
-private long lastBuildStep;
-private boolean pausedAtCuts;
-private long nextStepMillis;
+    private long lastBuildStep;
+    private boolean pausedAtCuts;
+    private long nextStepMillis;
     /** True if the next step has had to wait for rows. It is then not behind, even if they fill the row budget. */
     private boolean waitedForRows;
 
@@ -83,7 +83,10 @@ private long nextStepMillis;
         cuts = new CutSchedule(dataflow.id());
         checkpoints = new CheckpointTrigger(dataflow, settings.checkpointIntervalMillis(), timer, cuts);
         this.intervalMillis = intervalMillis;
-        rowBudget = new RowBudget(settings, () -> scope.getElapsedMillis() - busyMillis.getAsLong());
+        rowBudget = new RowBudget(
+                settings,
+                () -> scope.getElapsedMillis() - (dataflow.primary() ? busyMillis.getAsLong() : 0),
+                !dataflow.primary());
         spanBudget = new SpanBudget(settings.maxStepBytes());
         Generation generation = Objects.requireNonNull(dataflow.generation());
         role = generation.active() ? new SequencerRole.Active() : new SequencerRole.Following(new TreeSet<>());
@@ -131,15 +134,21 @@ private long nextStepMillis;
     }
 
     /** While {@code paused}, no step starts that needs a new graph. */
-public void setPausedAtCuts(boolean paused) { pausedAtCuts = paused; }
+    public void setPausedAtCuts(boolean paused) {
+        pausedAtCuts = paused;
+    }
 
-/** Returns the last step for which the shards build a graph. */
-public long getLastBuildStep() { return lastBuildStep; }
+    /** Returns the last step for which the shards build a graph. */
+    public long getLastBuildStep() {
+        return lastBuildStep;
+    }
 
-/** Makes the next possible step a checkpoint. */
-public void expediteCheckpoint() { checkpoints.expediteCheckpoint(); }
+    /** Makes the next possible step a checkpoint. */
+    public void expediteCheckpoint() {
+        checkpoints.expediteCheckpoint();
+    }
 
-public void requestCheckpoint() {
+    public void requestCheckpoint() {
         checkpoints.requestCheckpoint();
     }
 
@@ -177,8 +186,10 @@ public void requestCheckpoint() {
             }
             return;
         }
-        if (pausedAtCuts && needsGraph) { return; }
-if (hasOpenPanes && cuts.changesTableAt(lastEnd)) {
+        if (pausedAtCuts && needsGraph) {
+            return;
+        }
+        if (hasOpenPanes && cuts.changesTableAt(lastEnd)) {
             // A join can follow a pane, whose rows must get the old version.
             // One empty step serves all changes at this time.
             announceStep(lastEnd, false);
@@ -236,8 +247,8 @@ if (hasOpenPanes && cuts.changesTableAt(lastEnd)) {
         checkpoints.onStep(lastEnd, end);
         boolean checkpoint = role instanceof SequencerRole.Active && checkpoints.tryOpenCheckpoint(lastEnd, end);
         lastStep++;
-lastBuildStep = needsGraph && end.isAbove(lastEnd) ? lastStep : lastBuildStep;
-needsGraph = planChange || (needsGraph && lastBuildStep < lastStep);
+        lastBuildStep = needsGraph && end.isAbove(lastEnd) ? lastStep : lastBuildStep;
+        needsGraph = planChange || (needsGraph && lastBuildStep < lastStep);
         spanBudget.startStep(
                 lastStep, lastEnd, end, Objects.requireNonNull(progress).firstRowNanos());
         lastEnd = end;

@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.step;
 
-import java.util.function.ObjIntConsumer;
 import io.bullpen.catalog.ShardMap;
 import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.graph.output.OutputChunk;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 
 /**
@@ -35,7 +35,7 @@ public final class StageExchange {
     private final TaskSink sink;
     private final StepHistory history;
     private final Runnable progressListener;
-private final ObjIntConsumer<String> stopListener;
+    private final ObjIntConsumer<String> stopListener;
     private final Shuffle shuffle;
     private final SortedMap<Integer, LocalShard> shards = new TreeMap<>();
     private final SortedMap<Long, OpenStep> openSteps = new TreeMap<>();
@@ -70,18 +70,23 @@ private final ObjIntConsumer<String> stopListener;
         }
 
         void addChunk(int stage, int sender, PagedChunk chunk) {
-if (chunk.output() == PagedChunk.STOP_OUTPUT) {
-stopListener.accept(chunk.takeChunk().records().decodeUtf8(), chunk.queryId());
-return;
-}
+            if (chunk.output() == PagedChunk.STOP_OUTPUT) {
+                stopListener.accept(chunk.takeChunk().records().decodeUtf8(), chunk.queryId());
+                return;
+            }
             output.addChunk(stage, sender, chunk);
             receivedBytes += chunk.records().getLength();
         }
     }
 
     /** {@code progressListener} runs after each finished step. {@code stopListener} takes the reason and the ID of a stopped query. */
-    public StageExchange(TaskLinks links, Scope scope, TaskSink sink, Runnable progressListener, ObjIntConsumer<String> stopListener) {
-this.stopListener = stopListener;
+    public StageExchange(
+            TaskLinks links,
+            Scope scope,
+            TaskSink sink,
+            Runnable progressListener,
+            ObjIntConsumer<String> stopListener) {
+        this.stopListener = stopListener;
         this.scope = scope;
         this.sink = sink;
         this.progressListener = progressListener;

@@ -1,7 +1,6 @@
 package io.bullpen.dataflow.task;
 
 import io.bullpen.dataflow.graph.StoppedQueries;
-import java.util.function.Supplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
  * Finds the few queries that make the steps of a task late, from samples of its running operators. It counts samples instead of
@@ -83,7 +83,8 @@ final class OverloadDetector {
     }
 
     /** Takes the queries of each running operator, and returns those among {@code stoppableIds} that should be isolated. */
-    Optional<Overload> addSample(List<List<Integer>> operators, Supplier<Set<Integer>> stoppableIds, Set<Integer> stoppedIds) {
+    Optional<Overload> addSample(
+            List<List<Integer>> operators, Supplier<Set<Integer>> stoppableIds, Set<Integer> stoppedIds) {
         sampleCount++;
         window.addLast(operators);
         long lateCount = Math.min(countLateSamples(), sampleCount - decisionSampleCount);
@@ -95,7 +96,10 @@ final class OverloadDetector {
                 || (sampleCount % SAMPLES_PER_DECISION != 0 && window.size() > lateSampleCount)) {
             return Optional.empty();
         }
-        Optional<Overload> overload = findOverload(stoppableIds.get(), stoppedIds, settled && sampleCount - settledSampleCount <= MAX_OVERLOAD_SAMPLE_COUNT);
+        Optional<Overload> overload = findOverload(
+                stoppableIds.get(),
+                stoppedIds,
+                settled && sampleCount - settledSampleCount <= MAX_OVERLOAD_SAMPLE_COUNT);
         decisionSampleCount = overload.isPresent() ? sampleCount : decisionSampleCount;
         return overload;
     }
@@ -113,9 +117,8 @@ final class OverloadDetector {
         double totalCount =
                 countsByQueries.values().stream().mapToInt(count -> count).sum();
         List<Set<Integer>> candidates = new ArrayList<>(countsByQueries.keySet());
-        candidates.removeIf(ids -> ids.isEmpty()
-                || ids.size() > StoppedQueries.MAX_COUNT_PER_STOP
-                || !stoppableIds.containsAll(ids));
+        candidates.removeIf(ids ->
+                ids.isEmpty() || ids.size() > StoppedQueries.MAX_COUNT_PER_STOP || !stoppableIds.containsAll(ids));
         candidates.sort(Comparator.comparingDouble(ids -> -sumSamples(countsByQueries, ids) / ids.size()));
         SortedSet<Integer> chosen = new TreeSet<>();
         for (Set<Integer> candidate : candidates) {

@@ -82,12 +82,14 @@ final class QueryStopper {
                 .filter(entry -> allowed && entry.endNanos() == QueryEntry.NO_END && entry.hasOutput())
                 .map(entry -> entry.query().id())
                 .collect(Collectors.toSet()));
-        stopped.getPendingReasons().keySet().stream().filter(id -> !catalog.queries().containsKey(id)).forEach(stopped::markRecorded);
-return removeRecordedStops();
-}
+        stopped.getPendingReasons().keySet().stream()
+                .filter(id -> !catalog.queries().containsKey(id))
+                .forEach(stopped::markRecorded);
+        return removeRecordedStops();
+    }
 
-private List<QueryStop> removeRecordedStops() {
-List<QueryStop> recorded = pendingStops.values().stream()
+    private List<QueryStop> removeRecordedStops() {
+        List<QueryStop> recorded = pendingStops.values().stream()
                 .filter(stop -> stop.isRecordedIn(catalog))
                 .toList();
         for (QueryStop stop : recorded) {
@@ -150,7 +152,10 @@ List<QueryStop> recorded = pendingStops.values().stream()
                                 .formatted(
                                         overload.queryIds().size() == 1
                                                 ? "it"
-                                                : "it and %d more".formatted(overload.queryIds().size() - 1),
+                                                : "it and %d more"
+                                                        .formatted(overload.queryIds()
+                                                                        .size()
+                                                                - 1),
                                         100 * overload.share())));
         scope.schedule(OverloadDetector.SAMPLE_MILLIS, this::sampleOperators);
     }

@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.task;
 
-import io.bullpen.dataflow.protocol.QueryStop;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
@@ -13,6 +12,7 @@ import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.host.TaskLinks;
 import io.bullpen.dataflow.protocol.QueryDiagnostics;
+import io.bullpen.dataflow.protocol.QueryStop;
 import io.bullpen.dataflow.protocol.StepTiming;
 import io.bullpen.dataflow.protocol.TaskAssignment;
 import io.bullpen.dataflow.protocol.TaskCounters;
@@ -67,12 +67,12 @@ final class RunningTask {
     private final @Nullable Sequencer sequencer;
     private final StepPublisher publisher;
     private final ProgressReporter reporter;
-private final QueryStopper stopper;
-private final Consumer<WriterStatus> writerListener;
+    private final QueryStopper stopper;
+    private final Consumer<WriterStatus> writerListener;
 
     private WriterEpochs epochs = WriterEpochs.INITIAL;
     private List<QueryStop> reportedStops = List.of();
-private long creditedStep;
+    private long creditedStep;
     private long announcedStep;
     private volatile boolean outputFull;
 
@@ -88,8 +88,8 @@ private long creditedStep;
         this.task = task;
         this.scope = scope;
         this.writerListener = writerListener;
-TaskSettings settings = host.getSettings();
-stopper = new QueryStopper(task.id(), scope, settings);
+        TaskSettings settings = host.getSettings();
+        stopper = new QueryStopper(task.id(), scope, settings);
         links = new TaskLinks(task.id(), task.getGeneration(), host);
         int stepIntervalMillis = settings.computeStepIntervalMillis(task.getTaskCount());
         long maxStepBytes = settings.maxStepBytes() * actors.size();
@@ -136,7 +136,8 @@ stopper = new QueryStopper(task.id(), scope, settings);
                 this::updateCredit,
                 exchange,
                 new ExchangeResources(),
-                timer, stopper,
+                timer,
+                stopper,
                 this::onReadProgress);
         for (ShardActor actor : actors) {
             shards.put(actor.getIndex(), actor);
@@ -175,7 +176,9 @@ stopper = new QueryStopper(task.id(), scope, settings);
         DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(id.dataflowId()));
         boolean active = catalog.isActive(id.dataflowId(), id.generation());
         List<QueryStop> recordedStops = stopper.onCatalog(catalog);
-if (active) { followIsolation(catalog, Objects.requireNonNull(dataflow.generation()), recordedStops); }
+        if (active) {
+            followIsolation(catalog, Objects.requireNonNull(dataflow.generation()), recordedStops);
+        }
         sink.onCatalog(catalog, epochs);
         if (active && standbySink != null && standbySink.isHolding()) {
             takeOver(standbySink, dataflow);
@@ -184,7 +187,7 @@ if (active) { followIsolation(catalog, Objects.requireNonNull(dataflow.generatio
         if (sequencer != null) {
             publisher.onCatalog(catalog);
             sequencer.setPausedAtCuts(stopper.hasPendingStops());
-sequencer.onCatalog(catalog);
+            sequencer.onCatalog(catalog);
         }
         onProgress();
     }
@@ -216,7 +219,7 @@ sequencer.onCatalog(catalog);
                 announcedStep = start.step();
                 CompletableFuture<Void> outputCommitted = exchange.openStep(start);
                 stopper.onStepStart(start);
-counters.recordMaximum(TaskMetric.MAX_PENDING_STEPS, exchange.countOpenSteps());
+                counters.recordMaximum(TaskMetric.MAX_PENDING_STEPS, exchange.countOpenSteps());
                 executeInShards(shard -> shard.onStepStart(start, outputCommitted));
             }
         }
@@ -239,9 +242,11 @@ counters.recordMaximum(TaskMetric.MAX_PENDING_STEPS, exchange.countOpenSteps());
         return exchange.getHistory().listSteps();
     }
 
-    void isolateQuery(int queryId, String cause) { stopper.isolateQueries(List.of(queryId), cause); }
+    void isolateQuery(int queryId, String cause) {
+        stopper.isolateQueries(List.of(queryId), cause);
+    }
 
-void requestCheckpoint() {
+    void requestCheckpoint() {
         Objects.requireNonNull(sequencer).requestCheckpoint();
     }
 
@@ -300,32 +305,34 @@ void requestCheckpoint() {
     private WriterStatus sampleWriterStatus() {
         WriterStatus status = sink.getWriterStatus();
         if (!epochs.failures().isEmpty() && parts.timer().isCommitting()) {
-return new WriterStatus(epochs.first(), List.of(), List.of(), status.writtenNanos());
-}
-// Shards that built the graph of one cut before and after the failure would not fit each other.
-boolean isBuilding = sequencer != null && exchange.getFinishedStep() < sequencer.getLastBuildStep();
-return isBuilding || parts.timer().isCommitting() ? status.withoutStops() : status;
-}
+            return new WriterStatus(epochs.first(), List.of(), List.of(), status.writtenNanos());
+        }
+        // Shards that built the graph of one cut before and after the failure would not fit each other.
+        boolean isBuilding = sequencer != null && exchange.getFinishedStep() < sequencer.getLastBuildStep();
+        return isBuilding || parts.timer().isCommitting() ? status.withoutStops() : status;
+    }
 
-private void onQueryStop(String reason, int queryId) {
-stopper.receiveStop(queryId, reason).ifPresent(stop -> {
-parts.timer().setSuspended(true);
-if (sequencer != null) { sequencer.setPausedAtCuts(true); }
-sink.omitQuery(stop);
-reportStops();
-});
-}
+    private void onQueryStop(String reason, int queryId) {
+        stopper.receiveStop(queryId, reason).ifPresent(stop -> {
+            parts.timer().setSuspended(true);
+            if (sequencer != null) {
+                sequencer.setPausedAtCuts(true);
+            }
+            sink.omitQuery(stop);
+            reportStops();
+        });
+    }
 
-/** The committed time stands still until the leader has recorded the stops, so they do not wait for a heartbeat. */
-private void reportStops() {
-if (stopper.hasPendingStops()) {
-WriterStatus status = sampleWriterStatus();
-if (!status.stops().equals(reportedStops)) {
-reportedStops = status.stops();
-writerListener.accept(status);
-}
-}
-}
+    /** The committed time stands still until the leader has recorded the stops, so they do not wait for a heartbeat. */
+    private void reportStops() {
+        if (stopper.hasPendingStops()) {
+            WriterStatus status = sampleWriterStatus();
+            if (!status.stops().equals(reportedStops)) {
+                reportedStops = status.stops();
+                writerListener.accept(status);
+            }
+        }
+    }
 
     /** The queries of omitted topics fail at the last checkpoint, which must stay the last until their state is copied from it. */
     private void followIsolation(Catalog catalog, Generation generation, List<QueryStop> recordedStops) {
@@ -333,7 +340,7 @@ writerListener.accept(status);
         epochs = generation.writers();
         failedTopics.removeAll(epochs.listOmittedTopics());
         recordedStops.forEach(stop -> failedTopics.add(stop.topic()));
-parts.timer().setSuspended(!epochs.failures().isEmpty() || stopper.hasPendingStops());
+        parts.timer().setSuspended(!epochs.failures().isEmpty() || stopper.hasPendingStops());
         if (failedTopics.isEmpty()) {
             return;
         }
@@ -344,7 +351,9 @@ parts.timer().setSuspended(!epochs.failures().isEmpty() || stopper.hasPendingSto
                 executeInShards(shard -> shard.saveFailedQuery(entry, checkpoint));
             }
         }
-        if (sequencer != null) { sequencer.expediteCheckpoint(); }
+        if (sequencer != null) {
+            sequencer.expediteCheckpoint();
+        }
     }
 
     private void executeInShards(Consumer<Shard> action) {
@@ -416,8 +425,8 @@ parts.timer().setSuspended(!epochs.failures().isEmpty() || stopper.hasPendingSto
     }
 
     private void onProgress() {
-stopper.onProgress(exchange.getFinishedStep(), counters.getValue(TaskMetric.COMPUTED_ROWS));
-reportStops();
+        stopper.onProgress(exchange.getFinishedStep(), counters.getValue(TaskMetric.COMPUTED_ROWS));
+        reportStops();
         updateCredit();
         if (readProgressByShard.size() < shards.size()) {
             return;

@@ -92,14 +92,17 @@ final class Shard {
                 task.exchangeResources(),
                 WorkQueue.ofExecutor(scope),
                 fragmentQueue,
-                scope::getElapsedNanos, task.stopper().getStoppedQueries(), task.stopper().getSampler());
+                scope::getElapsedNanos,
+                task.stopper().getStoppedQueries(),
+                task.stopper().getSampler());
         var graphs = new GraphSwitcher(assignment, context, host.getPlanCache(), scope, store, readers);
         var router = new OutputRouter(
                 assignment.shard(),
                 pages,
                 task.links().getShardMap(),
                 assignment.getGeneration().recovery().outputs(),
-                settings.maxStepBytes(), context.stoppedQueries());
+                settings.maxStepBytes(),
+                context.stoppedQueries());
         runner = new StepRunner(
                 links, scope, task.counters(), readers, graphs, router, task.exchange(), store, this::onProgress);
         checkpoints = new CheckpointCollector(links, scope, store, task.timer());

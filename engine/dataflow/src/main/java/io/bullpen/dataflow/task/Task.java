@@ -132,9 +132,11 @@ public final class Task {
     }
 
     /** Moves a query to a dataflow of its own, as if it had delayed the others. */
-public void isolateQuery(int queryId, String cause) { postEvent(task -> task.isolateQuery(queryId, cause)); }
+    public void isolateQuery(int queryId, String cause) {
+        postEvent(task -> task.isolateQuery(queryId, cause));
+    }
 
-/** Passes the counters of a query's operators, for each shard by node ID, to {@code receiver}. */
+    /** Passes the counters of a query's operators, for each shard by node ID, to {@code receiver}. */
     public void profileQuery(int queryId, Consumer<List<Map<String, OperatorProfile>>> receiver) {
         postEvent(task -> scope.whenDone(task.profileQuery(queryId), receiver));
     }

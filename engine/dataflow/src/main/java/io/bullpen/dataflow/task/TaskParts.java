@@ -31,5 +31,5 @@ record TaskParts(
         StageExchange exchange,
         ExchangeResources exchangeResources,
         CheckpointTimer timer,
-QueryStopper stopper,
+        QueryStopper stopper,
         ObjIntConsumer<ReadProgress> progressListener) {}

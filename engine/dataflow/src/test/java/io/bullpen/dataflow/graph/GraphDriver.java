@@ -60,8 +60,8 @@ final class GraphDriver {
     private final List<Runnable> waitingItems = new ArrayList<>();
     private final WorkQueue queue = WorkQueue.ofExecutor(THREAD_POOL == null ? waitingItems::add : THREAD_POOL);
     private final int replicaCount;
-private final StoppedQueries stoppedQueries = new StoppedQueries();
-private int itemsPerStop;
+    private final StoppedQueries stoppedQueries = new StoppedQueries();
+    private int itemsPerStop;
     /** All tasks of the first replica, and then those of the second. */
     private List<DrivenTask> tasks = List.of();
 
@@ -86,9 +86,12 @@ private int itemsPerStop;
     }
 
     /** Stops a random query after about every {@code itemCount} work items. It stays in the plans. */
-StoppedQueries stopRandomQueries(int itemCount) { itemsPerStop = itemCount; return stoppedQueries; }
+    StoppedQueries stopRandomQueries(int itemCount) {
+        itemsPerStop = itemCount;
+        return stoppedQueries;
+    }
 
-CollectedOutput runScenario() {
+    CollectedOutput runScenario() {
         Deque<EventRow> unreleasedRows = new ArrayDeque<>(scenario.getRows());
         List<Step> pendingSteps = new ArrayList<>();
         Position start = Position.BEGINNING;
@@ -159,7 +162,11 @@ CollectedOutput runScenario() {
                     started.get(index).pages,
                     resourcesByWorker.computeIfAbsent(
                             index / taskCount * taskCount + worker, _ -> new ExchangeResources()),
-                    queue, queue, () -> 0, stoppedQueries, new OperatorSampler());
+                    queue,
+                    queue,
+                    () -> 0,
+                    stoppedQueries,
+                    new OperatorSampler());
             TaskGraph graph = OperatorGraph.create(plan, scenario.getReferenceRows(), context);
             DrivenTask reader = started.get(index);
             for (int earlier = 0; earlier < getTaskCount(); earlier++) {
@@ -212,10 +219,19 @@ CollectedOutput runScenario() {
     /** Runs work items in a random order until {@code future} is done. */
     private <T> T awaitResult(CompletableFuture<T> future) {
         while (THREAD_POOL == null && !future.isDone()) {
-            if (itemsPerStop > 0 && memoryRandom.nextInt(itemsPerStop) == 0 && 2 * stoppedQueries.getQueryIds().size() < scenario.getLifetimes().size()) {
-stoppedQueries.addQuery(scenario.getLifetimes().get(memoryRandom.nextInt(scenario.getLifetimes().size())).query().id(), "chosen at random");
-}
-waitingItems.remove(memoryRandom.nextInt(waitingItems.size())).run();
+            if (itemsPerStop > 0
+                    && memoryRandom.nextInt(itemsPerStop) == 0
+                    && 2 * stoppedQueries.getQueryIds().size()
+                            < scenario.getLifetimes().size()) {
+                stoppedQueries.addQuery(
+                        scenario.getLifetimes()
+                                .get(memoryRandom.nextInt(
+                                        scenario.getLifetimes().size()))
+                                .query()
+                                .id(),
+                        "chosen at random");
+            }
+            waitingItems.remove(memoryRandom.nextInt(waitingItems.size())).run();
         }
         return Futures.awaitResult(future);
     }

@@ -160,19 +160,24 @@ final class GraphScenario {
     /** Runs the engine, asserts that its output equals the reference's, and returns the rows of each lifetime by query ID. */
     List<List<List<Object>>> checkEngineOutput() {
         return checkOutput(new GraphDriver(workload, this, random).runScenario(), lifetimes);
-}
+    }
 
-/** Stops up to half of the queries at random moments, and asserts that the output of the others equals the reference's. */
-void checkOutputBesideStoppedQueries() {
-GraphDriver driver = new GraphDriver(workload, this, random);
-StoppedQueries stopped = driver.stopRandomQueries(Math.max(1, 300 / lifetimes.size()));
-CollectedOutput output = driver.runScenario();
-checkOutput(output, lifetimes.stream().filter(lifetime -> !stopped.getQueryIds().contains(lifetime.query().id())).toList());
-}
+    /** Stops up to half of the queries at random moments, and asserts that the output of the others equals the reference's. */
+    void checkOutputBesideStoppedQueries() {
+        GraphDriver driver = new GraphDriver(workload, this, random);
+        StoppedQueries stopped = driver.stopRandomQueries(Math.max(1, 300 / lifetimes.size()));
+        CollectedOutput output = driver.runScenario();
+        checkOutput(
+                output,
+                lifetimes.stream()
+                        .filter(lifetime ->
+                                !stopped.getQueryIds().contains(lifetime.query().id()))
+                        .toList());
+    }
 
-private List<List<List<Object>>> checkOutput(CollectedOutput output, List<Lifetime> checked) {
-List<List<List<Object>>> rowsByQueryId = new ArrayList<>();
-for (Lifetime lifetime : checked) {
+    private List<List<List<Object>>> checkOutput(CollectedOutput output, List<Lifetime> checked) {
+        List<List<List<Object>>> rowsByQueryId = new ArrayList<>();
+        for (Lifetime lifetime : checked) {
             StandingQuery query = lifetime.query();
             String label = "%s with strategy %s from %d to %d: %.3000s"
                     .formatted(

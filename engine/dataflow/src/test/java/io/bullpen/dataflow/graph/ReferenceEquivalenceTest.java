@@ -173,17 +173,25 @@ class ReferenceEquivalenceTest {
     }
 
     @ParameterizedTest
-@MethodSource("listSeeds")
-void keepsTheOtherQueriesExactWhenSomeAreStopped(int seed) throws IOException {
-Random random = new Random(Hashing.mixWord(seed));
-for (String name : List.of("shared-operators", "sliced-frames", "statistics", "expiring-rows", "several-streams", "selective-joins")) {
-GraphWorkload workload = new TradeWorkloads(random).createWorkload(Path.of("src/test/resources/%s.sql".formatted(name)), 500);
-boolean hasTwoStreams = name.equals("several-streams") || name.equals("selective-joins");
-new GraphScenario(hasTwoStreams ? workload.withSecondStream(random) : workload, random).checkOutputBesideStoppedQueries();
-}
-}
+    @MethodSource("listSeeds")
+    void keepsTheOtherQueriesExactWhenSomeAreStopped(int seed) throws IOException {
+        Random random = new Random(Hashing.mixWord(seed));
+        for (String name : List.of(
+                "shared-operators",
+                "sliced-frames",
+                "statistics",
+                "expiring-rows",
+                "several-streams",
+                "selective-joins")) {
+            GraphWorkload workload = new TradeWorkloads(random)
+                    .createWorkload(Path.of("src/test/resources/%s.sql".formatted(name)), 500);
+            boolean hasTwoStreams = name.equals("several-streams") || name.equals("selective-joins");
+            new GraphScenario(hasTwoStreams ? workload.withSecondStream(random) : workload, random)
+                    .checkOutputBesideStoppedQueries();
+        }
+    }
 
-@Test
+    @Test
     void reportsTheOverflowOfACastInsideAComparison() throws IOException {
         checkTradeQueries(Path.of("src/test/resources/narrowing-casts.sql"), 0, 3000);
     }

@@ -1,6 +1,5 @@
 package io.bullpen.runtime.over;
 
-import io.bullpen.runtime.RowMask;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.AggregateFunction;
@@ -11,6 +10,7 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.Operator;
+import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.Step;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.expression.RowFilter;
@@ -43,8 +43,8 @@ public final class OverOperator implements Operator {
 
     private @Nullable OperatorCalls functions;
 
-/** Replaces the mask of the input once this operator is stopped. */
-private @Nullable RowMask emptyMask;
+    /** Replaces the mask of the input once this operator is stopped. */
+    private @Nullable RowMask emptyMask;
 
     OverOperator(
             FrameGroup group,
@@ -70,9 +70,11 @@ private @Nullable RowMask emptyMask;
     }
 
     /** Takes no row of any later tile, whose batches the caller must not pass on. It is called between tiles. */
-public void stop() { emptyMask = new RowMask(); }
+    public void stop() {
+        emptyMask = new RowMask();
+    }
 
-/** Returns the fraction of the memory of its group that this operator causes. */
+    /** Returns the fraction of the memory of its group that this operator causes. */
     public double measureStateFraction() {
         return group.measureFraction(callsByName.values(), getFunctionBytes());
     }
@@ -147,10 +149,10 @@ public void stop() { emptyMask = new RowMask(); }
     }
 
     private long[] readMask() {
-return emptyMask == null ? input.getOrigin().readMask() : emptyMask.getWords();
-}
+        return emptyMask == null ? input.getOrigin().readMask() : emptyMask.getWords();
+    }
 
-private void bindInputs(GroupCall call, UnaryOperator<BatchConsumer> guard) {
+    private void bindInputs(GroupCall call, UnaryOperator<BatchConsumer> guard) {
         if (call.getStorage() != CallStorage.NONE) {
             call.listInputs().forEach(argument -> group.bindValues(argument, guard));
         }

@@ -96,9 +96,11 @@ public final class LatencyEstimate {
     }
 
     /** Returns the time for which latency has been low. */
-public long getLowMillis() { return nowMillis - lastHighMillis; }
+    public long getLowMillis() {
+        return nowMillis - lastHighMillis;
+    }
 
-/** Returns true if latency has been low for several seconds. */
+    /** Returns true if latency has been low for several seconds. */
     public boolean isSettled() {
         return nowMillis - lastHighMillis >= SETTLING_MILLIS && !hasRecentCut();
     }

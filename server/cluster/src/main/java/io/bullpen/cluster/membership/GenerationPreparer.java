@@ -25,9 +25,10 @@ interface GenerationPreparer {
     CompletableFuture<Preparation> prepareIsolation(Catalog catalog, DataflowEntry dataflow);
 
     /** Reads what a running generation has committed of the queries that all of its tasks omit, and that {@code failures} name. */
-CompletableFuture<Preparation> prepareStops(Catalog catalog, DataflowEntry dataflow, List<NodeMessage.GenerationFailure> failures);
+    CompletableFuture<Preparation> prepareStops(
+            Catalog catalog, DataflowEntry dataflow, List<NodeMessage.GenerationFailure> failures);
 
-/** Returns those topics of {@code dataflow}, of any kind, that lack running replicas. */
+    /** Returns those topics of {@code dataflow}, of any kind, that lack running replicas. */
     CompletableFuture<List<String>> listUnwritableTopics(Catalog catalog, DataflowEntry dataflow);
 
     /** Reads the last checkpoint of the active generation of {@code dataflow}, from which a standby starts. */

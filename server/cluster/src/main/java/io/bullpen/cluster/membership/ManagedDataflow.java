@@ -113,7 +113,9 @@ final class ManagedDataflow {
         }
         if (generation == null) {
             return proposeIf(
-                    policy.isStartDue(catalog.listQueries(dataflow.id()).size(), creatingQueries), dataflow);
+                    policy.isStartDue(catalog.listQueries(dataflow.id()).size(), creatingQueries)
+                            || (catalog.isolatesQuery(dataflow) && membership.isSettled()),
+                    dataflow);
         }
         return switch (generation.getState()) {
             case GenerationState.Stopped _ ->

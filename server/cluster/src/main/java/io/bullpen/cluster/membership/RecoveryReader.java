@@ -78,11 +78,18 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
     }
 
     @Override
-public CompletableFuture<Preparation> prepareStops(Catalog catalog, DataflowEntry dataflow, List<NodeMessage.GenerationFailure> failures) {
-return readPreparation(catalog, dataflow, dataflow.proposeGeneration(), List.of(), CompletableFuture.completedFuture(FencingResult.COMPLETE), failures);
-}
+    public CompletableFuture<Preparation> prepareStops(
+            Catalog catalog, DataflowEntry dataflow, List<NodeMessage.GenerationFailure> failures) {
+        return readPreparation(
+                catalog,
+                dataflow,
+                dataflow.proposeGeneration(),
+                List.of(),
+                CompletableFuture.completedFuture(FencingResult.COMPLETE),
+                failures);
+    }
 
-@Override
+    @Override
     public CompletableFuture<List<String>> listUnwritableTopics(Catalog catalog, DataflowEntry dataflow) {
         return log.isQuotaExceeded()
                 ? CompletableFuture.completedFuture(List.of())

@@ -1,6 +1,5 @@
 package io.bullpen.cluster.membership;
 
-import java.util.function.Supplier;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Checkpoint;
@@ -13,6 +12,7 @@ import io.bullpen.catalog.WriteFailure;
 import io.bullpen.catalog.WriterEpochs;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.data.Position;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scope;
@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +60,9 @@ final class TopicIsolation {
 
     private CompletableFuture<List<String>> lookup = CompletableFuture.completedFuture(List.of());
     private long lookupMillis = Long.MIN_VALUE;
-    
-/** The epoch or the stops for which the last preparation was started. */
-private @Nullable Object preparedSubject;
+
+    /** The epoch or the stops for which the last preparation was started. */
+    private @Nullable Object preparedSubject;
 
     private long preparedMillis;
     private GenerationPreparer.@Nullable Preparation preparation;
@@ -112,26 +113,36 @@ private @Nullable Object preparedSubject;
         }
         Optional<Decision> blocked =
                 retireWriters(catalog, dataflow, epochs, pollBlockedTopics(catalog, dataflow, epochs, currentTasks));
-        if (blocked.isPresent() || currentTasks.isEmpty() || currentTasks.size() < active.tasks().size()) { return blocked; }
-List<WriteFailure> stops = epochs.failures().isEmpty() ? listCommonStops(catalog, currentTasks) : List.of();
-if (!epochs.failures().isEmpty()) {
-prepareOnce(dataflow, epochs.current(), () -> preparer.prepareIsolation(catalog, dataflow));
-} else if (!stops.isEmpty()) {
-prepareOnce(dataflow, stops, () -> preparer.prepareStops(catalog, dataflow, describeRefusals(dataflow, stops)));
-} else {
-preparedSubject = null;
-return Optional.empty();
-}
-return preparation == null ? Optional.empty() : completeIsolation(catalog, dataflow, epochs, stops, preparation, currentTasks);
-}
+        if (blocked.isPresent()
+                || currentTasks.isEmpty()
+                || currentTasks.size() < active.tasks().size()) {
+            return blocked;
+        }
+        List<WriteFailure> stops = epochs.failures().isEmpty() ? listCommonStops(catalog, currentTasks) : List.of();
+        if (!epochs.failures().isEmpty()) {
+            prepareOnce(dataflow, epochs.current(), () -> preparer.prepareIsolation(catalog, dataflow));
+        } else if (!stops.isEmpty()) {
+            prepareOnce(
+                    dataflow, stops, () -> preparer.prepareStops(catalog, dataflow, describeRefusals(dataflow, stops)));
+        } else {
+            preparedSubject = null;
+            return Optional.empty();
+        }
+        return preparation == null
+                ? Optional.empty()
+                : completeIsolation(catalog, dataflow, epochs, stops, preparation, currentTasks);
+    }
 
-/** Returns the topics of the stopped queries that all {@code tasks} omit, with the reasons. */
-private static List<WriteFailure> listCommonStops(Catalog catalog, List<TaskStatus> tasks) {
-return tasks.getFirst().writer().stops().stream()
-.filter(stop -> !stop.isRecordedIn(catalog) && tasks.stream().allMatch(task -> task.writer().stops().stream().anyMatch(other -> other.queryId() == stop.queryId())))
-.map(stop -> new WriteFailure(stop.topic(), stop.reason()))
-.toList();
-}
+    /** Returns the topics of the stopped queries that all {@code tasks} omit, with the reasons. */
+    private static List<WriteFailure> listCommonStops(Catalog catalog, List<TaskStatus> tasks) {
+        return tasks.getFirst().writer().stops().stream()
+                .filter(stop -> !stop.isRecordedIn(catalog)
+                        && tasks.stream()
+                                .allMatch(task -> task.writer().stops().stream()
+                                        .anyMatch(other -> other.queryId() == stop.queryId())))
+                .map(stop -> new WriteFailure(stop.topic(), stop.reason()))
+                .toList();
+    }
 
     /** Returns nothing while most result topics lack replicas, because their outage is then that of the log. */
     private List<WriteFailure> pollBlockedTopics(
@@ -190,12 +201,19 @@ return tasks.getFirst().writer().stops().stream()
     }
 
     /** The other queries commit meanwhile, so a failure does not end the term, and the preparation is repeated. */
-    private void prepareOnce(DataflowEntry dataflow, Object subject, Supplier<CompletableFuture<GenerationPreparer.Preparation>> starter) {
-if (subject.equals(preparedSubject)) { return; }
-preparedSubject = subject;
+    private void prepareOnce(
+            DataflowEntry dataflow,
+            Object subject,
+            Supplier<CompletableFuture<GenerationPreparer.Preparation>> starter) {
+        if (subject.equals(preparedSubject)) {
+            return;
+        }
+        preparedSubject = subject;
         preparation = null;
         term.whenDone(
-                starter.get(), result -> { if (subject.equals(preparedSubject)) {
+                starter.get(),
+                result -> {
+                    if (subject.equals(preparedSubject)) {
                         preparation = result;
                         preparedMillis = term.getElapsedMillis();
                         preparationListener.run();
@@ -206,14 +224,18 @@ preparedSubject = subject;
                             "Cannot fail the omitted queries of dataflow {} yet: {}",
                             dataflow.id(),
                             failure.getMessage());
-                    term.schedule(SLOW_COMMIT_MILLIS, () -> preparedSubject = subject.equals(preparedSubject) ? null : preparedSubject);
+                    term.schedule(
+                            SLOW_COMMIT_MILLIS,
+                            () -> preparedSubject = subject.equals(preparedSubject) ? null : preparedSubject);
                 });
     }
 
     private Optional<Decision> completeIsolation(
             Catalog catalog,
             DataflowEntry dataflow,
-            WriterEpochs epochs, List<WriteFailure> stops, GenerationPreparer.Preparation prepared,
+            WriterEpochs epochs,
+            List<WriteFailure> stops,
+            GenerationPreparer.Preparation prepared,
             List<TaskStatus> tasks) {
         List<CatalogChange> changes = prepared.queryChanges().apply(catalog);
         Map<String, WriteFailure> failuresByTopic = new TreeMap<>();
@@ -224,18 +246,20 @@ preparedSubject = subject;
             }
         }
         Set<String> omittedTopics = epochs.listOmittedTopics();
-stops.forEach(stop -> omittedTopics.add(stop.topic()));
-boolean failsAllOmitted = failuresByTopic.keySet().containsAll(omittedTopics);
-failuresByTopic.keySet().removeAll(omittedTopics);
+        stops.forEach(stop -> omittedTopics.add(stop.topic()));
+        boolean failsAllOmitted = failuresByTopic.keySet().containsAll(omittedTopics);
+        failuresByTopic.keySet().removeAll(omittedTopics);
         // The preparation has found further topics, which the tasks still write.
         List<WriteFailure> added = List.copyOf(failuresByTopic.values());
         if (!added.isEmpty()) {
             return retireWriters(catalog, dataflow, epochs, added).or(() -> restartDataflow(dataflow, epochs, added));
         }
         Checkpoint checkpoint = prepared.recovery().checkpoint();
-        Optional<List<CatalogChange>> adapted =
-                adaptChanges(catalog, changes, checkpoint.position().timeNanos());
-        if (prepared.error() != null || !failsAllOmitted || adapted.isEmpty()) { return restartDataflow(dataflow, epochs, stops); } if (stops.isEmpty() && !hasBuiltLastGraph(catalog, dataflow, tasks)) {
+        Optional<List<CatalogChange>> adapted = adaptChanges(catalog, changes, checkpoint);
+        if (prepared.error() != null || !failsAllOmitted || adapted.isEmpty()) {
+            return restartDataflow(dataflow, epochs, stops);
+        }
+        if (stops.isEmpty() && !hasBuiltLastGraph(catalog, dataflow, tasks)) {
             return term.getElapsedMillis() < preparedMillis + CUT_TIMEOUT_MILLIS
                     ? Optional.empty()
                     : restartDataflow(dataflow, epochs, List.of());
@@ -246,11 +270,12 @@ failuresByTopic.keySet().removeAll(omittedTopics);
     }
 
     /**
-     * Returns {@code changes} if each query's state is in the checkpoint at {@code checkpointNanos}. A query that has started since
-     * then saves none, and resumes from its start.
+     * Returns {@code changes} if each query's state is in {@code checkpoint}. A query that has started since
+     * then saves none, and resumes from the offsets of the checkpoint.
      */
     private static Optional<List<CatalogChange>> adaptChanges(
-            Catalog catalog, List<CatalogChange> changes, long checkpointNanos) {
+            Catalog catalog, List<CatalogChange> changes, Checkpoint checkpoint) {
+        long checkpointNanos = checkpoint.position().timeNanos();
         List<CatalogChange> adapted = new ArrayList<>();
         for (CatalogChange change : changes) {
             if (!(change instanceof QueryEntry ended)) {
@@ -266,7 +291,11 @@ failuresByTopic.keySet().removeAll(omittedTopics);
                 adapted.add(ended);
             } else if (ended.endNanos() == ended.query().startNanos()
                     && ended.transfer().source() == null) {
-                adapted.add(ended.withStateSavedAtEnd(false));
+                boolean hasCloserPoints = ended.startPoints().isEmpty()
+                        && !checkpoint.position().isAbove(Position.atTime(ended.endNanos()));
+                adapted.add(ended.withStateSavedAtEnd(false)
+                        .withDataflow(
+                                ended.dataflowId(), hasCloserPoints ? checkpoint.replayPoints() : ended.startPoints()));
             } else {
                 return Optional.empty();
             }

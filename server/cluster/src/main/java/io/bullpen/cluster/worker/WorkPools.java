@@ -1,6 +1,5 @@
 package io.bullpen.cluster.worker;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.WorkPool;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,12 +30,16 @@ final class WorkPools {
 
     /** {@code threadFactory} takes the name of a thread. */
     WorkPools(int threadCount, Function<String, Scheduler> threadFactory, Scheduler timer) {
-AtomicInteger nextNumber = new AtomicInteger(2 * threadCount);
-var extraThreads = new WorkPool.ExtraThreads(() -> threadFactory.apply("work-" + nextNumber.getAndIncrement()), timer);
+        AtomicInteger nextNumber = new AtomicInteger(2 * threadCount);
+        var extraThreads =
+                new WorkPool.ExtraThreads(() -> threadFactory.apply("work-" + nextNumber.getAndIncrement()), timer);
         pools = Stream.of(0, threadCount)
-                .map(first -> new WorkPool(IntStream.range(first, first + threadCount)
-                        .mapToObj(number -> threadFactory.apply("work-" + number))
-                        .toList(), extraThreads)).toList();
+                .map(first -> new WorkPool(
+                        IntStream.range(first, first + threadCount)
+                                .mapToObj(number -> threadFactory.apply("work-" + number))
+                                .toList(),
+                        extraThreads))
+                .toList();
     }
 
     void assignQueue(TaskId task, boolean active, boolean primary) {

@@ -159,9 +159,11 @@ public final class Worker implements AutoCloseable {
     }
 
     /** Makes the task that runs a query move it to a dataflow of its own, as if it had delayed the others. */
-public void isolateQuery(int queryId, String cause) { tasks.values().forEach(task -> task.isolateQuery(queryId, cause)); }
+    public void isolateQuery(int queryId, String cause) {
+        tasks.values().forEach(task -> task.isolateQuery(queryId, cause));
+    }
 
-/** Asks the leader to move this worker's tasks. The future completes when it has; callers add a timeout. */
+    /** Asks the leader to move this worker's tasks. The future completes when it has; callers add a timeout. */
     public CompletableFuture<Void> drainTasks() {
         scope.execute(() -> {
             draining = true;

@@ -147,9 +147,12 @@ class GenerationManagerTest extends MembershipFixture implements GenerationPrepa
     }
 
     @Override
-public CompletableFuture<Preparation> prepareStops(Catalog catalog, DataflowEntry dataflow, List<NodeMessage.GenerationFailure> failures) { throw new UnsupportedOperationException(); }
+    public CompletableFuture<Preparation> prepareStops(
+            Catalog catalog, DataflowEntry dataflow, List<NodeMessage.GenerationFailure> failures) {
+        throw new UnsupportedOperationException();
+    }
 
-@Override
+    @Override
     public CompletableFuture<List<String>> listUnwritableTopics(Catalog current, DataflowEntry dataflow) {
         throw new AssertionError("no task has reported a slow commit");
     }

@@ -108,6 +108,7 @@ final class QueryPlacement {
         }
         return CatalogLookup.listDataflows(context.catalog(), group).stream()
                 .filter(dataflow -> dataflow.error() == null && dataflow.startNanos() <= latestNanos)
+                .filter(dataflow -> !context.catalog().isolatesQuery(dataflow))
                 .max(Comparator.comparingLong(DataflowEntry::startNanos));
     }
 
@@ -203,6 +204,8 @@ final class QueryPlacement {
         for (DataflowEntry dataflow : CatalogLookup.listDataflows(context.catalog(), group)) {
             if (dataflow.error() == null
                     && eligible.test(dataflow)
+                    && !context.catalog().isolatesQuery(dataflow)
+                    && !resumesIsolatedQuery()
                     && dataflow.startNanos() <= startNanos
                     && versions.stream()
                             .allMatch(version ->
@@ -212,6 +215,13 @@ final class QueryPlacement {
             }
         }
         return attempt;
+    }
+
+    private boolean resumesIsolatedQuery() {
+        return context.catalog().queries().values().stream()
+                .anyMatch(entry -> entry.suspension() != null
+                        && entry.topic().equals(versions.getFirst().topic())
+                        && context.catalog().findIsolation(entry).isPresent());
     }
 
     private CompletableFuture<Void> checkSource(StreamEntry stream) {

@@ -57,9 +57,9 @@ final class DataflowMerger {
     private static final ExponentialBackoff RETRY_DELAY = new ExponentialBackoff(2000, 2 * TIMEOUT.maxDoublingCount());
 
     /** The time for which an isolated query must keep up, by the number of its earlier isolations. */
-private static final ExponentialBackoff PROBATION = new ExponentialBackoff(10_000, 9);
+    private static final ExponentialBackoff PROBATION = new ExponentialBackoff(10_000, 9);
 
-private final ClusterControl control;
+    private final ClusterControl control;
     private final NodeEnvironment environment;
     private final LatencyMonitor latency;
     private final Scope term;
@@ -172,19 +172,25 @@ private final ClusterControl control;
         boolean hasHeadroom = latency.getEstimate(primary).isSettled()
                 && latency.getEstimate(source).isLow();
         long isolationCount = countIsolations(source);
-if (isolationCount > 0) {
-return !hasHeadroom || latency.getEstimate(source).getLowMillis() < PROBATION.computeMillis((int) isolationCount - 1);
-}
-return !hasHeadroom && term.getElapsedMillis() < caughtUpMillis + MAX_DEFERRAL_MILLIS;
+        if (isolationCount > 0) {
+            return !hasHeadroom
+                    || latency.getEstimate(source).getLowMillis() < PROBATION.computeMillis((int) isolationCount - 1);
+        }
+        return !hasHeadroom && term.getElapsedMillis() < caughtUpMillis + MAX_DEFERRAL_MILLIS;
     }
 
-/** Returns the most times that a query has been isolated, among those that are isolated in {@code source}. */
-private long countIsolations(DataflowEntry source) {
-Catalog catalog = control.getCatalog();
-return catalog.listQueries(source.id()).stream().filter(entry -> catalog.findIsolation(entry).isPresent())
-.mapToLong(entry -> catalog.failures().stream().filter(failure -> failure.causesIsolation() && failure.topic().equals(entry.topic())).count())
-.max().orElse(0);
-}
+    /** Returns the most times that a query has been isolated, among those that are isolated in {@code source}. */
+    private long countIsolations(DataflowEntry source) {
+        Catalog catalog = control.getCatalog();
+        return catalog.listQueries(source.id()).stream()
+                .filter(entry -> catalog.findIsolation(entry).isPresent())
+                .mapToLong(entry -> catalog.failures().stream()
+                        .filter(failure ->
+                                failure.causesIsolation() && failure.topic().equals(entry.topic()))
+                        .count())
+                .max()
+                .orElse(0);
+    }
 
     private static boolean hasCommittedSideOutputs(DataflowEntry source, ReplayMark checkpoint) {
         return source.sideOutputRanges().entrySet().stream()

@@ -47,7 +47,7 @@ record QueryIsolation(LogService log, Namespace namespace) {
                     .keySet();
             List<FailedQuery> queries = new ArrayList<>();
             reasonsByTopic.forEach((topic, reason) -> {
-                LOGGER.warn("Failing the query that writes {}, because {}", topic, reason);
+                LOGGER.warn("Ending the query that writes {} at the last checkpoint: {}", topic, reason);
                 queries.add(new FailedQuery(
                         dataflowId,
                         recovery,

@@ -1,8 +1,5 @@
 package io.bullpen.lifecycle.supervision;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Optional;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
@@ -20,6 +17,9 @@ import io.bullpen.lifecycle.transaction.SessionUser;
 import io.bullpen.sql.QueryOptions;
 import io.bullpen.sql.Statement;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -38,16 +38,16 @@ final class QueryResumer {
     private static final int POLL_MILLIS = 10_000;
 
     private static final int ISOLATION_POLL_MILLIS = 100;
-private static final int ISOLATION_RETRY_MILLIS = 2000;
+    private static final int ISOLATION_RETRY_MILLIS = 2000;
 
-static final SessionUser USER = SessionUser.ofTrusted("coordinator");
+    static final SessionUser USER = SessionUser.ofTrusted("coordinator");
 
     private final ClusterControl control;
     private final CatalogEditor editor;
     private final LogService log;
     private final Scope term;
     private final Map<Integer, Long> retryMillisByQuery = new HashMap<>();
-private int previousThreadCount;
+    private int previousThreadCount;
 
     QueryResumer(ClusterControl control, NodeEnvironment environment, Scope term) {
         this.control = control;
@@ -80,25 +80,31 @@ private int previousThreadCount;
 
     void start() {
         term.repeatWithDelay(POLL_MILLIS, this::resumeQueries);
-term.repeatWithDelay(ISOLATION_POLL_MILLIS, this::resumeIsolatedQueries);
-}
+        term.repeatWithDelay(ISOLATION_POLL_MILLIS, this::resumeIsolatedQueries);
+    }
 
-private CompletableFuture<?> resumeIsolatedQueries() {
-Catalog catalog = control.getCatalog();
-retryMillisByQuery.values().removeIf(retryMillis -> retryMillis <= term.getElapsedMillis());
-Optional<QueryEntry> due = catalog.queries().values().stream()
-.filter(entry -> entry.suspension() != null && catalog.findIsolation(entry).isPresent())
-.filter(entry -> !retryMillisByQuery.containsKey(entry.query().id()) && hasSavedState(catalog, entry))
-.findFirst();
-due.ifPresent(entry -> retryMillisByQuery.put(entry.query().id(), term.getElapsedMillis() + ISOLATION_RETRY_MILLIS));
-return due.map(entry -> resumeQuery(entry.query().name(), "it is isolated")).orElseGet(() -> CompletableFuture.completedFuture(catalog));
-}
+    private CompletableFuture<?> resumeIsolatedQueries() {
+        Catalog catalog = control.getCatalog();
+        retryMillisByQuery.values().removeIf(retryMillis -> retryMillis <= term.getElapsedMillis());
+        Optional<QueryEntry> due = catalog.queries().values().stream()
+                .filter(entry -> entry.suspension() != null
+                        && catalog.findIsolation(entry).isPresent())
+                .filter(entry -> !retryMillisByQuery.containsKey(entry.query().id()) && hasSavedState(catalog, entry))
+                .findFirst();
+        due.ifPresent(
+                entry -> retryMillisByQuery.put(entry.query().id(), term.getElapsedMillis() + ISOLATION_RETRY_MILLIS));
+        return due.map(entry -> resumeQuery(entry.query().name(), "it is isolated"))
+                .orElseGet(() -> CompletableFuture.completedFuture(catalog));
+    }
 
-private boolean hasSavedState(Catalog catalog, QueryEntry entry) {
-DataflowEntry dataflow = CatalogLookup.getDataflow(catalog, entry);
-return dataflow.error() == null && (!entry.transfer().savedAtEnd()
-|| entry.isFinishedAt(control.getStatus().findLatestCheckpoint(dataflow).timeNanos()));
-}
+    private boolean hasSavedState(Catalog catalog, QueryEntry entry) {
+        DataflowEntry dataflow = CatalogLookup.getDataflow(catalog, entry);
+        return dataflow.error() == null
+                && (!entry.transfer().savedAtEnd()
+                        || entry.isFinishedAt(control.getStatus()
+                                .findLatestCheckpoint(dataflow)
+                                .timeNanos()));
+    }
 
     private CompletableFuture<?> resumeQueries() {
         int threadCount = countThreadsInUse(control.getCatalog(), control.getStatus());

@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** The state of one query: that of its dataflow, unless the query is suspended, has failed or is catching up. */
 public record QueryProgress(Catalog catalog, QueryEntry entry, DataflowProgress progress) {
     public String formatState() {
-if (isIsolated()) { return "isolated"; }
+        if (isIsolated()) {
+            return "isolated";
+        }
         if (entry.suspension() != null) {
             return hasFailed() ? "failed" : "suspended";
         }
@@ -94,14 +96,16 @@ if (isIsolated()) { return "isolated"; }
     }
 
     /** Returns true if the query has left the shared dataflow because of its cost, and nothing else holds its output. */
-boolean isIsolated() {
-return catalog.findIsolation(entry).isPresent() && (entry.suspension() != null || switch (progress.getState()) {
-case STARTING, RUNNING, STALLED -> true;
-case RECOVERING, FAILING, FAILED -> false;
-});
-}
+    boolean isIsolated() {
+        return catalog.findIsolation(entry).isPresent()
+                && (entry.suspension() != null
+                        || switch (progress.getState()) {
+                            case STARTING, RUNNING, STALLED -> true;
+                            case RECOVERING, FAILING, FAILED -> false;
+                        });
+    }
 
-private boolean hasFailed() {
+    private boolean hasFailed() {
         return catalog.findFailure(entry.topic())
                 .filter(failure -> failure.reason().equals(entry.suspension()))
                 .isPresent();
@@ -148,9 +152,9 @@ private boolean hasFailed() {
     }
 
     private @Nullable String explainDelay() {
-if (isIsolated()) {
-return describeIsolation();
-}
+        if (isIsolated()) {
+            return describeIsolation();
+        }
         if (entry.suspension() != null) {
             String time = entry.hasOutput()
                     ? "at " + StatusViews.formatTime(entry.endNanos(), "the beginning")
@@ -169,10 +173,12 @@ return describeIsolation();
     }
 
     String describeIsolation() {
-return catalog.findIsolation(entry).orElseThrow().reason() + "; it runs on spare capacity, and rejoins them when it keeps up" + (isCatchingUp() ? "; it " + describeCatchUp() : "");
-}
+        return catalog.findIsolation(entry).orElseThrow().reason()
+                + "; it runs on spare capacity, and rejoins them when it keeps up"
+                + (isCatchingUp() ? "; it " + describeCatchUp() : "");
+    }
 
-String describeCatchUp() {
+    String describeCatchUp() {
         List<TaskStatus.PartitionStatus> partitions = progress.listPartitions();
         long readCount = partitions.stream()
                         .mapToLong(TaskStatus.PartitionStatus::nextOffset)

@@ -155,8 +155,10 @@ public record StatusViews(Catalog catalog, ReadAccess access, ClusterStatus stat
                 }
                 continue;
             }
-            if (!query.isIsolated()) { query.findSuspension("%s is %s: ".formatted(subject, query.formatState()))
-                    .ifPresent(problems::add); }
+            if (!query.isIsolated()) {
+                query.findSuspension("%s is %s: ".formatted(subject, query.formatState()))
+                        .ifPresent(problems::add);
+            }
             query.describeMissingResults().forEach(phrase -> problems.add(new Problem(subject + " " + phrase)));
         }
         return problems;
@@ -165,15 +167,17 @@ public record StatusViews(Catalog catalog, ReadAccess access, ClusterStatus stat
     /** Returns a problem for each dataflow whose queries run, but catch up or are far behind the clock. */
     public List<Problem> listDelays() {
         Map<Integer, List<QueryProgress>> queriesByDataflow = listQueryProgress().stream()
-                .filter(query -> query.entry().suspension() == null).collect(Collectors.groupingBy(query -> query.entry().dataflowId(), TreeMap::new, Collectors.toList()));
+                .filter(query -> query.entry().suspension() == null)
+                .collect(Collectors.groupingBy(query -> query.entry().dataflowId(), TreeMap::new, Collectors.toList()));
         List<Problem> problems = new ArrayList<>();
         for (List<QueryProgress> queries : queriesByDataflow.values()) {
             QueryProgress first = queries.getFirst();
             String subject = "query " + first.entry().query().name()
                     + (queries.size() == 1 ? " is" : " and %d more are".formatted(queries.size() - 1));
             if (first.isIsolated()) {
-problems.add(new Problem(subject + " " + (canSeeCauses(first) ? first.describeIsolation() : "isolated; " + HIDDEN_CAUSE)));
-} else if (first.isCatchingUp()) {
+                problems.add(new Problem(subject + " "
+                        + (canSeeCauses(first) ? first.describeIsolation() : "isolated; " + HIDDEN_CAUSE)));
+            } else if (first.isCatchingUp()) {
                 problems.add(new Problem("%s catching up; %s"
                         .formatted(subject, canSeeCauses(first) ? "it " + first.describeCatchUp() : HIDDEN_CAUSE)));
             } else {

@@ -39,8 +39,8 @@ public enum Feature {
     SIDE_OUTPUT_PASS,
     SPLIT_TRANSACTION,
     TOPIC_ISOLATION,
-ISOLATED_QUERY,
-SLOW_WORKER;
+    ISOLATED_QUERY,
+    SLOW_WORKER;
 
     boolean occursIn(Catalog catalog, SimulatedCluster cluster) {
         SimulatedLog log = cluster.getLog();
@@ -130,8 +130,11 @@ SLOW_WORKER;
                 catalog.dataflows().values().stream()
                         .anyMatch(dataflow ->
                                 dataflow.proposeGeneration().writers().first() > 0);
-            case ISOLATED_QUERY -> catalog.queries().values().stream().anyMatch(entry -> entry.suspension() == null && catalog.findIsolation(entry).isPresent());
-case SPLIT_TRANSACTION -> log.getSplitCount() > 0;
+            case ISOLATED_QUERY ->
+                catalog.queries().values().stream()
+                        .anyMatch(entry -> entry.suspension() == null
+                                && catalog.findIsolation(entry).isPresent());
+            case SPLIT_TRANSACTION -> log.getSplitCount() > 0;
             case SLOW_WORKER ->
                 cluster.findLeader().stream()
                         .flatMap(leader -> leader.getStatus().workers().stream())

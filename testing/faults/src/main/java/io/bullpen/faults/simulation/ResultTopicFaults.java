@@ -59,7 +59,9 @@ final class ResultTopicFaults {
     /** The verifier accepts the output of a failed query, so it would not notice an exception in an operator. */
     void checkFailureCauses(Catalog catalog) {
         for (QueryFailure failure : catalog.failures()) {
-            if (!failure.causesIsolation() && (!affectedTopics.contains(failure.topic()) || !failure.reason().contains(failure.topic()))) {
+            if (!failure.causesIsolation()
+                    && (!affectedTopics.contains(failure.topic())
+                            || !failure.reason().contains(failure.topic()))) {
                 throw new AssertionError("the query of %s failed: %s".formatted(failure.topic(), failure.reason()));
             }
         }

@@ -1,12 +1,12 @@
 package io.bullpen.faults.simulation;
 
-import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.ClockLead;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.dataflow.protocol.TaskStatus;
@@ -179,7 +179,7 @@ public final class Scenario {
         scheduleRandomly(random.nextInt(3), client::createAndReplaceQuery);
         scheduleRandomly(random.nextBoolean() ? random.nextInt(1, 4) : 0, topicFaults::injectFault);
         scheduleRandomly(Math.floorMod(faultCount, 2) * random.nextInt(1, 6), this::isolateQuery);
-runFaults(faultCount);
+        runFaults(faultCount);
         client.stopStatements();
         standbyFaults.stopFaults();
         checkStepCredits();
@@ -355,14 +355,24 @@ runFaults(faultCount);
     }
 
     private void isolateQuery() {
-cluster.findLeader().map(leader -> List.copyOf(leader.getCatalog().queries().values())).filter(entries -> !entries.isEmpty()).ifPresent(entries -> {
-QueryEntry entry = entries.get(random.nextInt(entries.size()));
-List<String> workerIds = List.copyOf(CatalogLookup.getDataflow(cluster.findLeader().orElseThrow().getCatalog(), entry).proposeGeneration().listWorkerIds());
-if (!workerIds.isEmpty()) { cluster.isolateQuery(workerIds.get(random.nextInt(workerIds.size())), entry.query().id()); }
-});
-}
+        cluster.findLeader()
+                .map(leader -> List.copyOf(leader.getCatalog().queries().values()))
+                .filter(entries -> !entries.isEmpty())
+                .ifPresent(entries -> {
+                    QueryEntry entry = entries.get(random.nextInt(entries.size()));
+                    List<String> workerIds = List.copyOf(CatalogLookup.getDataflow(
+                                    cluster.findLeader().orElseThrow().getCatalog(), entry)
+                            .proposeGeneration()
+                            .listWorkerIds());
+                    if (!workerIds.isEmpty()) {
+                        cluster.isolateQuery(
+                                workerIds.get(random.nextInt(workerIds.size())),
+                                entry.query().id());
+                    }
+                });
+    }
 
-private void injectBlobFault(SimulatedBlobStore store) {
+    private void injectBlobFault(SimulatedBlobStore store) {
         int durationMillis = random.nextInt(1, MAX_FAULT_MILLIS);
         switch (random.nextInt(3)) {
             case 0 -> store.slowDown(random.nextInt(1, 3000), durationMillis);

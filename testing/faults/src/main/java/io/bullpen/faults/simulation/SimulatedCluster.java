@@ -134,11 +134,11 @@ public final class SimulatedCluster {
     }
 
     /** Makes {@code worker} stop a query in the middle of whatever it computes, as it does with one that delays the others. */
-public void isolateQuery(String worker, int queryId) {
-Objects.requireNonNull(workers.get(worker)).isolateQuery(queryId, "the simulation chose it");
-}
+    public void isolateQuery(String worker, int queryId) {
+        Objects.requireNonNull(workers.get(worker)).isolateQuery(queryId, "the simulation chose it");
+    }
 
-/** Starts a node again if it is not running. A worker may return with another number of threads. */
+    /** Starts a node again if it is not running. A worker may return with another number of threads. */
     public void restartNode(String name) {
         if (getProcess(name).isAlive()) {
             return;

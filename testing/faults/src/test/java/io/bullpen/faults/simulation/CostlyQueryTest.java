@@ -65,6 +65,31 @@ class CostlyQueryTest extends ClusterFixture implements ClusterInternals {
     }
 
     @Test
+    void givesEachIsolatedQueryItsOwnDataflow() {
+        execute("ALTER TABLE events SET ('checkpoint-interval' = '1 h')");
+        runFeed(3000);
+        execute("CREATE QUERY one AS " + TOTALS);
+        execute("CREATE QUERY two AS " + TOTALS);
+        runFeed(2000);
+
+        var checkpointPoints = cluster.findLeader()
+                .orElseThrow()
+                .getStatus()
+                .findLatestCheckpoint(getProgress("one").progress().dataflow())
+                .points();
+        isolateQuery("one");
+        isolateQuery("two");
+        runFeedWithCurrentOutput("totals", 5000);
+
+        assertThat(getCatalog().dataflows()).hasSize(3);
+        assertThat(getProgress("one").progress().dataflow().startPoints())
+                .hasSize(2)
+                .isEqualTo(checkpointPoints);
+        assertBothAreExact();
+        assertThat(getGenerationNumber()).isOne();
+    }
+
+    @Test
     void neverStopsTheLastQuery() {
         isolateQuery("sums");
         runFeed(100);
@@ -89,7 +114,15 @@ class CostlyQueryTest extends ClusterFixture implements ClusterInternals {
 
     /** The delays reach from the stop to the start of the query's own dataflow. */
     @ParameterizedTest
-    @CsvSource({"second, 0", "worker, 100", "second, 200", "worker, 400", "second, 900", "coordinator, 100", "coordinator, 400"})
+    @CsvSource({
+        "second, 0",
+        "worker, 100",
+        "second, 200",
+        "worker, 400",
+        "second, 900",
+        "coordinator, 100",
+        "coordinator, 400"
+    })
     void losesAndRepeatsNoRowIfANodeFailsMeanwhile(String node, int delayMillis) {
         isolateQuery("sums");
         runFeed(delayMillis);

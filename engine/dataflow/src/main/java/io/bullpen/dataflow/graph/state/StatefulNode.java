@@ -54,7 +54,7 @@ public final class StatefulNode implements Operator {
     private @Nullable OperatorState state;
 
     private boolean isNew;
-private boolean stopped;
+    private boolean stopped;
     private long reservedBytes;
 
     private StatefulNode(
@@ -131,11 +131,16 @@ private boolean stopped;
     }
 
     /** Makes this node ignore all further calls, even in the middle of a step. Its state is neither stored nor inherited. */
-public void stop() { stopped = true; isNew = true; }
+    public void stop() {
+        stopped = true;
+        isNew = true;
+    }
 
-public boolean isStopped() { return stopped; }
+    public boolean isStopped() {
+        return stopped;
+    }
 
-/** Returns the size of the state, in memory and on disk. */
+    /** Returns the size of the state, in memory and on disk. */
     @Override
     public long getRetainedBytes() {
         return state == null ? 0 : state.getLiveBytes() + measureHeapBytes() + getKeyShareBytes(state);
@@ -167,7 +172,9 @@ public boolean isStopped() { return stopped; }
 
     @Override
     public void beginStep(Step step) {
-if (stopped) { return; }
+        if (stopped) {
+            return;
+        }
         OperatorState current = getState();
         isNew = false;
         domain.beginStep(step);
@@ -181,7 +188,9 @@ if (stopped) { return; }
 
     @Override
     public void acceptBatch(int rowCount) {
-if (stopped) { return; }
+        if (stopped) {
+            return;
+        }
         OperatorState current = getState();
         try {
             operator.acceptBatch(rowCount);
@@ -194,7 +203,9 @@ if (stopped) { return; }
 
     @Override
     public boolean tryFinishStep(Step step) {
-if (stopped) { return true; }
+        if (stopped) {
+            return true;
+        }
         OperatorState current = getState();
         try {
             boolean finished = operator.tryFinishStep(step);
@@ -242,7 +253,9 @@ if (stopped) { return true; }
 
     /** Returns the state of the few keys that {@code filter} selects, or null if there are none. It is called between steps. */
     public @Nullable ByteSlice exportKeys(KeyFilter filter) {
-if (stopped) { return null; }
+        if (stopped) {
+            return null;
+        }
         OperatorState current = getState();
         StateTransfers.flushState(operator, current);
         KeyedOperator part = factory.get();
@@ -259,7 +272,9 @@ if (stopped) { return null; }
 
     /** Adds what {@link #exportKeys} returned in another shard. */
     public void importKeys(ByteSlice exported) {
-        if (!stopped) { copyKeys(StateTransfers.deserializeState(exported, keyedPlan.listKeyTypes(), store), KeyFilter.ALL); }
+        if (!stopped) {
+            copyKeys(StateTransfers.deserializeState(exported, keyedPlan.listKeyTypes(), store), KeyFilter.ALL);
+        }
     }
 
     /** Writes the directory of the spaces, and then the header. */
@@ -324,7 +339,9 @@ if (stopped) { return null; }
 
     /** Returns the state for a successor, or null if there is none yet. */
     private @Nullable OperatorState takeState() {
-if (stopped) { discardState(); }
+        if (stopped) {
+            discardState();
+        }
         if (state == null) {
             return null;
         }
@@ -341,7 +358,9 @@ if (stopped) { discardState(); }
     }
 
     private void markLiveKeys(BitSet keyIds) {
-if (stopped) { return; }
+        if (stopped) {
+            return;
+        }
         OperatorState current = getState();
         try {
             operator.markLiveKeys(keyIds);
