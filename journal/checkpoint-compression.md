@@ -39,3 +39,5 @@ panes of different windows, 1% to 6%. Both took longer, and neither was kept.
 ## The interval
 
 Its budget was 4 raw bytes per event, of which about 2 reached a broker. It is now 2 compressed ones, so the interval is shorter at the same load. Its limit fell from 30 to 15 s, because a moved shard replays that much.
+
+Any dataflow may supersede 4 MB/s. With 1 MB/s, the stress case `large-state` chose 15 s, and uploaded 9.8 MB/s; few of its 5M keys repeat, so the longer interval saved little.

@@ -30,6 +30,7 @@ public final class PageCache {
     private final FrameAllocator allocator = new FrameAllocator();
     private final long limitBytes;
     private final AtomicLong residentBytes = new AtomicLong();
+    private final AtomicLong allocatedBytes = new AtomicLong();
     private final AtomicLong pinnedBytes = new AtomicLong();
     private final AtomicLong writingBytes = new AtomicLong();
     private final PageQueue activePages = new PageQueue();
@@ -63,7 +64,13 @@ public final class PageCache {
         return writeFailure;
     }
 
+    /** Returns a number that grows whenever as much has been allocated as the inactive queue holds. */
+    int getEpoch() {
+        return (int) (allocatedBytes.get() / Math.max(1, limitBytes / INACTIVE_DIVISOR));
+    }
+
     long allocateFrame(int frameBytes) {
+        allocatedBytes.addAndGet(frameBytes);
         residentBytes.addAndGet(frameBytes);
         return allocator.allocateFrame(frameBytes);
     }

@@ -105,6 +105,12 @@ public final class PageFile {
         retired = true;
     }
 
+    /** Returns true if a restore reads some of the missing pages before the first step. */
+    public synchronized boolean isReadAtRestore() {
+        return restoredPages.stream()
+                .anyMatch(page -> page.owner.chooseFileGroup(page) == PagedStructure.FileGroup.READ_AT_RESTORE);
+    }
+
     public boolean hasMissingPages() {
         return missingPageCount.get() > 0;
     }

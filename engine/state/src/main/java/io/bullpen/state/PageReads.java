@@ -6,7 +6,10 @@ import java.util.concurrent.FutureTask;
 
 /** A batch of reads from evicted pages. The disk's threads and the caller share it, so that several are in flight. */
 final class PageReads {
-    private static final int READS_PER_TASK = 16;
+    private static final int MIN_READS_PER_TASK = 16;
+
+    /** Waking a thread costs as much as two reads that the kernel has cached. */
+    private static final int MAX_TASK_COUNT = 12;
 
     private final DiskAccount disk;
     private final List<Runnable> reads = new ArrayList<>();
@@ -50,8 +53,9 @@ final class PageReads {
 
     private List<FutureTask<?>> createTasks() {
         List<FutureTask<?>> tasks = new ArrayList<>();
-        for (int start = 0; start < reads.size(); start += READS_PER_TASK) {
-            List<Runnable> part = reads.subList(start, Math.min(start + READS_PER_TASK, reads.size()));
+        int readsPerTask = Math.max(MIN_READS_PER_TASK, Math.ceilDiv(reads.size(), MAX_TASK_COUNT));
+        for (int start = 0; start < reads.size(); start += readsPerTask) {
+            List<Runnable> part = reads.subList(start, Math.min(start + readsPerTask, reads.size()));
             tasks.add(new FutureTask<>(() -> part.forEach(Runnable::run), null));
         }
         return tasks;

@@ -8,7 +8,6 @@ import static io.bullpen.state.RecordDirectory.getSize;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -31,6 +30,8 @@ public final class RecordTable extends PagedStructure {
     /** While there is too much garbage, the cleaner visits all records in the time in which this fraction of them dies. */
     private static final int CLEANING_SPEED = 4;
 
+    private static final long[] NO_ADDRESSES = new long[Long.SIZE];
+
     private static final int COPIED_RECORDS_PER_BATCH = 1024;
 
     /** Is null in a restored table until it is opened. */
@@ -43,6 +44,10 @@ public final class RecordTable extends PagedStructure {
     private long[] readAddresses = new long[2];
 
     private long[] writeAddresses = new long[2];
+
+    /** By page number, whether the page was sparse when it last lost a record. It spares the cleaner a cache miss per record. */
+    private boolean[] sparsePages = new boolean[2];
+
     private int pageNumberLimit = 1;
     private final IntArrayList freePageNumbers = new IntArrayList();
 
@@ -137,6 +142,23 @@ public final class RecordTable extends PagedStructure {
             if (addresses[i] < Memory.ZERO_BYTES) {
                 long word = getWord(ids[i]);
                 addresses[i] = word == 0 ? Memory.ZEROS : readUnmappedRecord(word, reads);
+            }
+        }
+        finishReads(reads);
+    }
+
+    /** Is {@link #readRecords} for records that will soon be written. The evicted ones move to the tail, and so are read once. */
+    public void readRecordsForUpdate(int[] ids, int count, long[] addresses) {
+        if (tryFindAddresses(ids, count, readAddresses, addresses)) {
+            return;
+        }
+        List<DiskRead> reads = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            if (addresses[i] < Memory.ZERO_BYTES) {
+                long word = getWord(ids[i]);
+                addresses[i] = word == 0 || getPage(word).isResident()
+                        ? readRecord(ids[i])
+                        : makeWritable(ids[i], word, 0, reads);
             }
         }
         finishReads(reads);
@@ -244,12 +266,21 @@ public final class RecordTable extends PagedStructure {
         long visitCount =
                 Math.min(idLimit, 1 + (long) ((double) CLEANING_SPEED * idLimit * newGarbageBytes / (liveBytes + 1)));
         List<DiskRead> reads = new ArrayList<>();
-        for (; visitCount > 0; visitCount--, cleanerId++) {
-            cleanerId = cleanerId < idLimit ? cleanerId : 0;
-            long word = getDirectory().getWord(cleanerId);
-            StatePage page = pages[getPageNumber(word)];
-            if (page != null && isSparse(page)) {
-                moveRecord(cleanerId, word, getSize(word), getSize(word), coldTail, reads);
+        int[] ids = new int[Long.SIZE];
+        while (visitCount > 0) {
+            int count = 0;
+            for (; visitCount > 0 && count < ids.length; visitCount--, cleanerId++) {
+                cleanerId = cleanerId < idLimit ? cleanerId : 0;
+                ids[count] = cleanerId;
+                count += sparsePages[getPageNumber(getDirectory().getWord(cleanerId))] ? 1 : 0;
+            }
+            prefetchMovingRecords(ids, 0, count, NO_ADDRESSES);
+            for (int i = 0; i < count; i++) {
+                long word = getDirectory().getWord(ids[i]);
+                StatePage page = getPage(word);
+                if (isSparse(page) && !page.isMissing()) {
+                    moveRecord(ids[i], word, getSize(word), getSize(word), coldTail, reads);
+                }
             }
         }
         newGarbageBytes = 0;
@@ -321,7 +352,9 @@ public final class RecordTable extends PagedStructure {
             freePageNumbers.add(pageNumberLimit++);
         }
         liveBytes += pageLiveBytes;
-        return addPage(pageNumberLimit++, length);
+        StatePage page = addPage(pageNumberLimit++, length);
+        sparsePages[(int) index] = pageLiveBytes < page.capacity / 2;
+        return page;
     }
 
     private RecordDirectory getDirectory() {
@@ -366,8 +399,7 @@ public final class RecordTable extends PagedStructure {
         int number = getPageNumber(word);
         StatePage page = getPage(word);
         if (readAddresses[number] == 0
-                && (page.isResident() || (long) ++page.recordReadCount * READ_COST_BYTES >= page.length)) {
-            page.recordReadCount = 0;
+                && (page.isResident() || (long) page.countRecordRead() * READ_COST_BYTES >= page.length)) {
             readAddresses[number] = page.map(/* writable= */ false);
         }
         if (readAddresses[number] != 0) {
@@ -423,19 +455,19 @@ public final class RecordTable extends PagedStructure {
         if (reads.isEmpty()) {
             return;
         }
-        Object2IntLinkedOpenHashMap<StatePage> countsByPage = new Object2IntLinkedOpenHashMap<>();
-        reads.forEach(read -> countsByPage.addTo(read.page(), 1));
         PageReads pageReads = new PageReads(space.store);
-        countsByPage.forEach((page, count) -> {
-            if (count > 1 && (long) count * READ_COST_BYTES >= page.length) {
+        for (DiskRead read : reads) {
+            StatePage page = read.page();
+            if (++page.batchReadCount == Math.max(2, page.length / READ_COST_BYTES)) {
                 pageReads.addPage(page);
             }
-        });
-        pageReads.finishReads();
+        }
         PageReads recordReads = new PageReads(space.store);
         for (DiskRead read : reads) {
+            read.page().batchReadCount = 0;
             recordReads.addRecord(read.page(), getOffset(read.word()), read.targetAddress(), getSize(read.word()));
         }
+        pageReads.finishReads();
         recordReads.finishReads();
     }
 
@@ -471,9 +503,11 @@ public final class RecordTable extends PagedStructure {
             pages = Arrays.copyOf(pages, 2 * number);
             readAddresses = Arrays.copyOf(readAddresses, pages.length);
             writeAddresses = Arrays.copyOf(writeAddresses, pages.length);
+            sparsePages = Arrays.copyOf(sparsePages, pages.length);
         }
         StatePage page = new StatePage(this, number, capacity);
         pages[number] = page;
+        sparsePages[number] = false;
         frameBytes += page.capacity;
         return page;
     }
@@ -483,7 +517,7 @@ public final class RecordTable extends PagedStructure {
         tail.page = null;
         if (page != null) {
             newGarbageBytes += page.capacity - page.length;
-            removeIfEmpty(page);
+            reviewPage(page);
         }
     }
 
@@ -494,7 +528,7 @@ public final class RecordTable extends PagedStructure {
         page.liveBytes -= size;
         liveBytes -= size;
         newGarbageBytes += size;
-        removeIfEmpty(page);
+        reviewPage(page);
         if (!cleaningRequested && frameBytes - liveBytes > liveBytes / 2 + 4L * computePageBytes(liveBytes)) {
             cleaningRequested = true;
             newGarbageBytes = size;
@@ -502,7 +536,9 @@ public final class RecordTable extends PagedStructure {
         }
     }
 
-    private void removeIfEmpty(StatePage page) {
+    /** Follows a loss of live bytes. */
+    private void reviewPage(StatePage page) {
+        sparsePages[(int) page.index] = isSparse(page);
         if (page.liveBytes == 0 && page != hotTail.page && page != coldTail.page) {
             space.discardPage(page);
             pages[(int) page.index] = null;
@@ -511,12 +547,11 @@ public final class RecordTable extends PagedStructure {
         }
     }
 
-    /** Garbage on the disk costs less, and moving its neighbors more. A missing page is left alone. */
+    /** Garbage on the disk costs less, and moving its neighbors more. */
     private boolean isSparse(StatePage page) {
         return page.liveBytes < page.capacity / (page.isResident() ? 2 : 4)
                 && page != hotTail.page
-                && page != coldTail.page
-                && !page.isMissing();
+                && page != coldTail.page;
     }
 
     private StatePage getPage(long word) {

@@ -15,7 +15,8 @@ import java.util.SequencedSet;
  * page, and the spaces can be used while those files are uploaded.
  *
  * <pre>
- * directory: | file count | file numbers | space count | for each space: number | length | structures |     (numbers are varints)
+ * directory: | file count | file numbers | space count | for each space: number | length | space |     (numbers are varints)
+ * space:     | 1 if a restore reads it at once, else 0 | structures |
  * structure: | name | kind | its fields | page count | pages |
  * page:      | gap in the page indexes | length | discarded bytes | difference from the last file number | offset in that file |
  * </pre>
@@ -73,6 +74,7 @@ public final class StateFreezer {
         ByteWriter target = new ByteWriter();
         space.acquire();
         try {
+            target.writeByte(space.isReadAtRestore() ? 1 : 0);
             List<PagedStructure> structures = space.listStructures();
             structures.forEach(PagedStructure::prepareFreeze);
             for (PagedStructure structure : structures) {

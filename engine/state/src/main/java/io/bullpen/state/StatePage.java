@@ -19,7 +19,7 @@ final class StatePage {
     final long index;
     final int capacity;
 
-    /** The bytes in use. Only the thread that uses the space changes this and the next three fields. */
+    /** The bytes in use. Only the thread that uses the space changes this and the next six fields. */
     int length;
 
     int liveBytes;
@@ -27,8 +27,13 @@ final class StatePage {
     /** Is true once a checkpoint has the page. Its first {@link #length} bytes then never change. */
     boolean frozen;
 
-    /** The reads of single records since the page was last loaded. */
-    int recordReadCount;
+    /** The records that the current batch reads from the disk. */
+    int batchReadCount;
+
+    /** The reads of single records in the {@linkplain PageCache#getEpoch epoch} {@link #readEpoch}. */
+    private int recordReadCount;
+
+    private int readEpoch;
 
     final PageLayout layout = new PageLayout();
 
@@ -65,6 +70,14 @@ final class StatePage {
 
     boolean isResident() {
         return frame != NO_FRAME;
+    }
+
+    /** Counts a read of one record from the disk, and returns how many there were in the time for which a loaded page would stay. */
+    int countRecordRead() {
+        int epoch = getCache().getEpoch();
+        recordReadCount = epoch == readEpoch ? recordReadCount + 1 : 1;
+        readEpoch = epoch;
+        return recordReadCount;
     }
 
     /** Adds a record or an entry at {@link #length}. */

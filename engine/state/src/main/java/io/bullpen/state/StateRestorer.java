@@ -48,6 +48,9 @@ public final class StateRestorer {
 
     private StateSpace openSpace(ByteReader source) {
         StateSpace space = store.createSpace();
+        if (source.readByte() != 0) {
+            space.markReadAtRestore();
+        }
         while (source.getRemaining() > 0) {
             String name = source.readString();
             PagedStructure structure = switch (PagedStructure.Kind.values()[source.readVarintAsInt()]) {

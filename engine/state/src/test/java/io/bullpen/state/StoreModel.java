@@ -105,7 +105,11 @@ final class StoreModel {
 
     private void assertRecords(int[] ids) {
         long[] addresses = new long[ids.length];
-        table.readRecords(ids, ids.length, addresses);
+        if (ids.length % 2 == 0) {
+            table.readRecords(ids, ids.length, addresses);
+        } else {
+            table.readRecordsForUpdate(ids, ids.length, addresses);
+        }
         for (int i = 0; i < ids.length; i++) {
             byte[] expected = records.getOrDefault(ids[i], new byte[0]);
             assertThat(table.getRecordBytes(ids[i])).isEqualTo(expected.length);

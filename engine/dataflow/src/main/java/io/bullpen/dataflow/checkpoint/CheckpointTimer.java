@@ -9,8 +9,8 @@ public final class CheckpointTimer {
     /** Checkpoints may upload this much per event that the next one supersedes. A compressed byte costs a worker and a broker about 20 ns. */
     private static final long SUPERSEDED_BYTES_PER_EVENT = 2;
 
-    /** This much is allowed however few events arrive. */
-    private static final long MIN_SUPERSEDED_BYTES_PER_MILLI = 1000;
+    /** This much is allowed however few events arrive, because a broker hardly notices it. */
+    private static final long MIN_SUPERSEDED_BYTES_PER_MILLI = 4000;
 
     /** Bounds the replay of a recovery. */
     private static final long MAX_AFFORDABLE_INTERVAL_MILLIS = 15_000;

@@ -8,6 +8,7 @@ import io.bullpen.state.PageFile;
 import io.bullpen.state.PageFileCodec;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +16,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +27,9 @@ import org.slf4j.LoggerFactory;
 final class PageFetcher {
     private static final Logger LOGGER = LoggerFactory.getLogger(PageFetcher.class);
     private static final int RETRY_MILLIS = 2000;
+
+    /** One file is decompressed while another is read. */
+    private static final int MIN_CONCURRENT_FETCHES = 2;
 
     private final Scope scope;
     private final CheckpointReader reader;
@@ -39,12 +44,17 @@ final class PageFetcher {
         this.reader = reader;
         this.executor = executor;
         this.storedFiles = storedFiles;
-        queuedFiles = new ConcurrentLinkedQueue<>(storedFiles.keySet());
+        // Keys and journals come first, and then the newest files, which have the frequent keys.
+        queuedFiles = List.copyOf(storedFiles.keySet()).reversed().stream()
+                .sorted(Comparator.comparing(file -> !file.isReadAtRestore()))
+                .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
     }
 
     void start() {
         storedFiles.keySet().forEach(file -> file.setFetcher(() -> fetchOnDemand(file)));
-        for (int count = reader.countConcurrentReads(List.copyOf(storedFiles.values())); count > 0; count--) {
+        int fetchCount =
+                Math.max(MIN_CONCURRENT_FETCHES, reader.countConcurrentReads(List.copyOf(storedFiles.values())));
+        for (int count = fetchCount; count > 0; count--) {
             executor.execute(this::fetchNextFile);
         }
     }

@@ -13,7 +13,7 @@ class CheckpointTimerTest {
     private static final int INTERVAL_MILLIS = 10_000;
 
     @ParameterizedTest
-    @CsvSource({"1000, 10000000, 10000", "2000000, 50000000, 12500", "8000000, 50000000, 3125", "1000, 900000000, 15000"
+    @CsvSource({"1000, 40000000, 10000", "2000000, 50000000, 12500", "8000000, 50000000, 3125", "1000, 900000000, 15000"
     })
     void affordsMoreBytesWithMoreEvents(long eventsPerSecond, long supersededBytes, long expectedMillis) {
         Simulator simulator = new Simulator(1);
@@ -28,7 +28,7 @@ class CheckpointTimerTest {
 
     /** {@code speed} is the event time per unit of wall-clock time. */
     @ParameterizedTest
-    @CsvSource({"1, 0, 10000", "2, 0, 10000", "5, 0, 4000", "1000, 0, 2000", "1000, 7000000, 7000"})
+    @CsvSource({"1, 0, 10000", "2, 0, 10000", "5, 0, 4000", "1000, 0, 2000", "1000, 28000000, 7000"})
     void shortensTheIntervalDuringACatchUpAsFarAsThatIsCheap(int speed, long lastBytes, long expectedMillis) {
         Simulator simulator = new Simulator(1);
         CheckpointTimer timer = new CheckpointTimer(new SimulatedProcess(simulator).createThread(), Position.atTime(0));

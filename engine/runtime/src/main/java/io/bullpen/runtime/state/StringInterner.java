@@ -3,6 +3,7 @@ package io.bullpen.runtime.state;
 import io.bullpen.data.Prefetcher;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
+import io.bullpen.state.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -15,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 public final class StringInterner {
     /** Occurs in no UTF-8 text, so the entry of a mark never equals a value. */
     private static final byte MARK_PREFIX = (byte) 0xFF;
+
+    private static final int PREFETCHED_ROW_COUNT = 256;
+
+    /** A smaller dictionary stays in the cache. */
+    private static final int MIN_PREFETCHED_SIZE = 1 << 13;
 
     private final StringDictionary dictionary = new StringDictionary();
     private final byte[] markEntry = {MARK_PREFIX, Vector.PRESENT};
@@ -46,9 +52,15 @@ public final class StringInterner {
         if (!strings.hasMarks() && tryTranslateCodes(words, rowCount, cachedCodes, 0, codes)) {
             return;
         }
-        for (int row = 0; row < rowCount; row++) {
-            byte mark = strings.getMark(row);
-            codes[row] = mark == Vector.PRESENT ? internCode(source, (int) words[row]) : internMark(mark);
+        for (int start = 0; start < rowCount; start += PREFETCHED_ROW_COUNT) {
+            int end = Math.min(start + PREFETCHED_ROW_COUNT, rowCount);
+            if (dictionary.size() >= MIN_PREFETCHED_SIZE && !strings.hasMarks() && source.isIndexed()) {
+                prefetchUnknownStrings(source, words, start, end);
+            }
+            for (int row = start; row < end; row++) {
+                byte mark = strings.getMark(row);
+                codes[row] = mark == Vector.PRESENT ? internCode(source, (int) words[row]) : internMark(mark);
+            }
         }
     }
 
@@ -83,6 +95,24 @@ public final class StringInterner {
         }
         cachedSource = source;
         cachedCodes = codes;
+    }
+
+    /** Overlaps the cache misses of the lookups of the strings that have no cached code. */
+    private void prefetchUnknownStrings(StringDictionary source, long[] sourceCodes, int start, int end) {
+        int[] scratch = new int[2 * (end - start)];
+        int count = 0;
+        for (int row = start; row < end; row++) {
+            scratch[count] = (int) sourceCodes[row];
+            count += (cachedCodes[(int) sourceCodes[row]] - 1) >>> 31;
+        }
+        long[] hashes = new long[count];
+        long bits = 0;
+        for (int i = 0; i < count; i++) {
+            hashes[i] = source.getHash(scratch[i]);
+            bits += source.getBytes()[source.getOffset(scratch[i])];
+        }
+        Memory.consumeBits(bits);
+        dictionary.prefetchEntries(hashes, count, scratch);
     }
 
     private int internCode(StringDictionary source, int sourceCode) {
