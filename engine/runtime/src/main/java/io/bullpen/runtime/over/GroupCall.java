@@ -4,6 +4,7 @@ import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.OverCall;
 import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.runtime.over.history.Retention;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,10 @@ record GroupCall(
     /** LAST_VALUE is the value of the current row in any frame. */
     boolean includesLaterPeers() {
         return getFrame().includesLaterPeers() && getStorage() != CallStorage.NONE;
+    }
+
+    boolean fitsRing() {
+        return getFrame().unit() == Frame.Unit.ROWS && getFrame().preceding() < Retention.MAX_RING_ROWS;
     }
 
     /** Returns 0 for a short bounded frame, and one more for each fourfold length beyond that. */

@@ -231,6 +231,7 @@ final class GroupLayout {
         GroupCall member = history.getFirstCall();
         return member.getFrame().unit() == call.getFrame().unit()
                 && member.getLengthClass() == call.getLengthClass()
+                && member.fitsRing() == call.fitsRing()
                 && (member.demand() == null) == (call.demand() == null)
                 && history.columns.size() == columns.size()
                 && new HashSet<>(history.columns).containsAll(columns);

@@ -116,7 +116,7 @@ final class GroupState {
     }
 
     void markKeys(BitSet keyIds) {
-        structuresById.values().forEach(structure -> structure.getRecords().markIds(keyIds));
+        structuresById.values().forEach(structure -> structure.markKeys(keyIds));
     }
 
     long getLiveBytes() {
@@ -229,7 +229,8 @@ final class GroupState {
                         Math.toIntExact(calls.stream()
                                 .mapToLong(call -> isRange ? 0 : CallStorage.countRetainedRows(call.getCall()))
                                 .reduce(0, Math::max)),
-                        calls.stream().mapToLong(GroupCall::getStartNanos).reduce(Long.MAX_VALUE, Math::min)))
+                        calls.stream().mapToLong(GroupCall::getStartNanos).reduce(Long.MAX_VALUE, Math::min),
+                        calls.stream().mapToLong(GroupCall::getStartNanos).reduce(Long.MIN_VALUE, Math::max)))
                 .toList();
         return new Retention(
                 lanes,

@@ -12,6 +12,7 @@ import io.bullpen.runtime.over.block.ValueBounds;
 import io.bullpen.runtime.over.history.RowBuffer;
 import io.bullpen.runtime.over.history.RowHistory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -19,17 +20,25 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Appends the rows of each tile that any lane of one history needs. Of a long run, a ROWS frame needs only the last. */
+/** Appends the rows of each tile that any lane of one history needs to its chunks. Of a long run, a ROWS frame needs only the last. */
 final class HistoryAppender {
     private final RowHistory history;
     private final BufferPool.Borrower borrower;
     private final Lanes allRows;
+    private final Lanes chunkRows;
     private final Lanes lastRows;
     private final List<UnaryOperator<ValueBounds>> bounds = new ArrayList<>();
     private final Supplier<RowBuffer> buffer;
+    private final Supplier<RowBuffer> ringBuffer;
 
     /** The rows of each lane, which are null for an unused one, and their union with its columns. */
-    private record Lanes(List<@Nullable FrameRows> lanes, FrameRows union, List<Supplier<ValueArray>> columns) {}
+    private record Lanes(List<@Nullable FrameRows> lanes, FrameRows union, List<Supplier<ValueArray>> columns) {
+        ValueArray[] readColumns() {
+            ValueArray[] values = new ValueArray[columns.size()];
+            Arrays.setAll(values, column -> columns.get(column).get());
+            return values;
+        }
+    }
 
     HistoryAppender(
             GroupState state,
@@ -53,21 +62,34 @@ final class HistoryAppender {
                             ? rows
                             : rows.filterRows(mask -> keepLastRows(rows.getTile(), rowCount, mask)));
         }
-        allRows = bindLanes(lanes, structure.columns);
-        lastRows = history.getRetention().isRange() ? allRows : bindLanes(cutLanes, structure.columns);
+        allRows = bindLanes(lanes, uniteLanes(lanes), structure.columns);
+        chunkRows = bindLanes(lanes, allRows.union().filterRows(this::removeRingRuns), structure.columns);
+        lastRows = history.getRetention().isRange()
+                ? allRows
+                : bindLanes(cutLanes, uniteLanes(cutLanes).filterRows(this::removeRingRuns), structure.columns);
         for (Expression column : structure.columns) {
             bounds.add(
                     column == null ? UnaryOperator.identity() : allRows.union().bindBounds(column));
         }
         buffer = borrower.bindBuffer(RowBuffer.class, RowBuffer::new);
+        ringBuffer = allRows.union().getTile().getScope().getBorrower().bindBuffer(RowBuffer.class, RowBuffer::new);
     }
 
     void appendTile() {
-        if (allRows.union().readSelection().getRowCount() > 0) {
-            for (int column = 0; column < bounds.size(); column++) {
-                history.admitValues(column, bounds.get(column).apply(history.getBounds(column)));
-            }
-            appendRows(allRows.union().getTile().hasLongRuns() ? lastRows : allRows);
+        RowSelection selection = allRows.union().readSelection();
+        for (int column = 0; selection.getRowCount() > 0 && column < bounds.size(); column++) {
+            history.admitValues(column, bounds.get(column).apply(history.getBounds(column)));
+        }
+        history.beginTile(selection);
+        if (history.hasRings()) {
+            ringBuffer.get().reset(allRows.readColumns(), 0, selection.getRowCount());
+            history.packRingRows(selection, ringBuffer.get());
+        }
+        if (!history.hasOnlyRings()) {
+            appendRows(allRows.union().getTile().hasLongRuns() ? lastRows : history.hasRings() ? chunkRows : allRows);
+        }
+        if (selection.getRowCount() > 0) {
+            history.loadSlots(selection);
         }
         borrower.returnBuffers();
     }
@@ -78,11 +100,7 @@ final class HistoryAppender {
 
     private void appendRows(Lanes rows) {
         RowSelection selection = rows.union().readSelection();
-        ValueArray[] values = new ValueArray[rows.columns().size()];
-        for (int column = 0; column < values.length; column++) {
-            values[column] = rows.columns().get(column).get();
-        }
-        buffer.get().reset(values, rows.lanes().size(), selection.getRowCount());
+        buffer.get().reset(rows.readColumns(), rows.lanes().size(), selection.getRowCount());
         for (int lane = 0; lane < rows.lanes().size(); lane++) {
             FrameRows laneRows = rows.lanes().get(lane);
             if (laneRows != null) {
@@ -92,9 +110,27 @@ final class HistoryAppender {
         history.appendTile(selection, buffer.get());
     }
 
-    private Lanes bindLanes(List<@Nullable FrameRows> lanes, List<@Nullable Expression> expressions) {
-        FrameRows union =
-                FrameRows.uniteRows(lanes.stream().filter(Objects::nonNull).toList(), borrower);
+    private void removeRingRuns(RowMask mask) {
+        RowSelection selection = allRows.union().readSelection();
+        int[] tileStarts = allRows.union().getTile().getStarts();
+        int[] tileRuns = selection.getTileRuns();
+        long[] words = mask.getWords();
+        for (int run = 0; history.hasRings() && run < selection.getRunCount(); run++) {
+            if (history.hasRings(tileRuns[run])) {
+                for (int row = tileStarts[tileRuns[run]], end = tileStarts[tileRuns[run] + 1]; row < end; ) {
+                    int count = Math.min(end - row, Long.SIZE - row % Long.SIZE);
+                    words[row / Long.SIZE] &= ~(-1L >>> -count << row);
+                    row += count;
+                }
+            }
+        }
+    }
+
+    private FrameRows uniteLanes(List<@Nullable FrameRows> lanes) {
+        return FrameRows.uniteRows(lanes.stream().filter(Objects::nonNull).toList(), borrower);
+    }
+
+    private Lanes bindLanes(List<@Nullable FrameRows> lanes, FrameRows union, List<@Nullable Expression> expressions) {
         List<Supplier<ValueArray>> columns = new ArrayList<>();
         for (Expression column : expressions) {
             columns.add(column == null ? bindNulls(union) : union.bindValues(column));

@@ -88,6 +88,7 @@ final class KeySweeper {
 
     void beginStep(long endNanos) {
         stepEndNanos = endNanos;
+        structures.forEach(structure -> structure.beginStep(endNanos));
     }
 
     /** Before the first step, the timeouts start when the keys are visited. */

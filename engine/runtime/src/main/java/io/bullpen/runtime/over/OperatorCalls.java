@@ -20,6 +20,7 @@ import io.bullpen.runtime.over.function.SlidingSum;
 import io.bullpen.runtime.over.history.CumulativeStates;
 import io.bullpen.runtime.over.history.ExtremeDeques;
 import io.bullpen.runtime.over.history.FrameCursor;
+import io.bullpen.runtime.over.history.LaneRings;
 import io.bullpen.runtime.over.history.PreviousRowCursor;
 import io.bullpen.runtime.over.history.RangeCursor;
 import io.bullpen.runtime.over.history.Ranks;
@@ -44,7 +45,10 @@ final class OperatorCalls {
     private final FrameRows allRows;
     private final Function<GroupCall, FrameRows> demandedRows;
     private final List<FrameFunction> functions = new ArrayList<>();
-    private final List<Runnable> dequeAppenders = new ArrayList<>();
+    /** Append each tile to the deques and the rings, after the functions have read them. */
+    private final List<Runnable> appenders = new ArrayList<>();
+
+    private final Map<List<?>, LaneRings> ringsByLaneAndRows = new HashMap<>();
     private final Map<CursorKey, FrameCursor> cursors = new LinkedHashMap<>();
     private final Map<List<?>, ColumnReader> earliestResults = new HashMap<>();
     private final Map<String, ColumnReader> resultsByName = new HashMap<>();
@@ -86,7 +90,14 @@ final class OperatorCalls {
                 resultsByName.put(call.getName(), addCall(call));
             }
         }
-        callsByDequeId.values().forEach(sharing -> dequeAppenders.add(bindDequeAppender(sharing)));
+        callsByDequeId.values().forEach(sharing -> appenders.add(bindDequeAppender(sharing)));
+        for (GroupLayout.Structure history : state.getLayout().listStructures(CallStorage.HISTORY)) {
+            for (List<GroupCall> lane : state.getLayout().listLanes(history)) {
+                if (!lane.isEmpty() && calls.contains(lane.getFirst())) {
+                    appenders.add(bindRingAppender(history, lane));
+                }
+            }
+        }
     }
 
     ColumnReader getResults(String callName) {
@@ -95,7 +106,7 @@ final class OperatorCalls {
 
     void finishTile() {
         functions.forEach(FrameFunction::finishTile);
-        dequeAppenders.forEach(Runnable::run);
+        appenders.forEach(Runnable::run);
     }
 
     long getCacheBytes() {
@@ -178,13 +189,26 @@ final class OperatorCalls {
                 key.lane(),
                 key.startNanos(),
                 demandedRows.apply(call),
-                key.sharesFrames());
+                key.sharesFrames(),
+                rows -> getRings(key.historyId(), key.lane(), rows));
         if (key.cachedArgument() != null) {
             return new PreviousRowCursor(source, key.cachedArgument());
         }
         return key.frame().unit() == Frame.Unit.ROWS
                 ? new RowsCursor(source, Math.toIntExact(key.rowLimit()), key.findsFirstRows())
                 : new RangeCursor(source, key.frame(), key.findsFirstRows());
+    }
+
+    private LaneRings getRings(int historyId, int lane, FrameRows rows) {
+        return ringsByLaneAndRows.computeIfAbsent(
+                List.of(historyId, lane, rows),
+                _ -> new LaneRings(state.getStructure(historyId, RowHistory.class), lane, rows));
+    }
+
+    private Runnable bindRingAppender(GroupLayout.Structure history, List<GroupCall> calls) {
+        FrameRows rows = FrameRows.uniteRows(calls.stream().map(demandedRows).toList(), allRows.getBorrower());
+        return getRings(
+                history.id, state.getLayout().getAssignment(calls.getFirst()).lane(), rows)::appendRows;
     }
 
     private Runnable bindDequeAppender(List<GroupCall> calls) {

@@ -55,7 +55,8 @@ public final class OverOperator implements Operator {
         this.group = group;
         this.input = input;
         this.consumer = consumer;
-        rows = new FrameRows(group.getSource(), input.getPool().createBorrower(), this::readMask);
+        rows = FrameRows.ofOrigin(
+                group.getSource(), input.getPool().createBorrower(), this::readMask, input.getOrigin());
         maskEvaluation = guard.apply(_ -> rows.readMask());
         for (GroupCall call : calls) {
             callsByName.put(call.getName(), call);

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +36,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares operators with random filters and calls with {@link NaiveFrames}, across restores, plan changes and key moves. */
 class FrameGroupTest {
-    private static final Step STEP = new Step(Position.BEGINNING, Position.BEGINNING, false);
+
     private static final String DEMANDED_KEY = "a";
     private static final Expression DEMAND = new Call(
             ScalarFunction.EQUAL, List.of(OverPlans.KEY, Literal.of(DEMANDED_KEY, SqlType.VARCHAR)), SqlType.BOOLEAN);
@@ -104,6 +105,10 @@ class FrameGroupTest {
         private List<GroupHarness> shards = List.of();
         private int createdFilterCount;
         private long timeNanos;
+
+        /** Only the rates of keys depend on it. Every fifth step follows an hour without rows, so that keys lose their rings. */
+        private long stepEndNanos;
+
         private double nullProbability;
         private double extremeProbability;
 
@@ -115,6 +120,7 @@ class FrameGroupTest {
 
         void runSteps() {
             for (int step = 0; step < 16; step++) {
+                stepEndNanos += TimeUnit.SECONDS.toNanos((seed + step) % 5 == 0 ? 3600 : 1);
                 if (step == 0 || random.nextInt(4) == 0) {
                     changeCalls();
                     replaceShards();
@@ -151,7 +157,8 @@ class FrameGroupTest {
             if (random.nextInt(20) == 0) {
                 shard.getGroup().clearCaches();
             }
-            List<List<Object>> output = shard.runStep(STEP, input);
+            List<List<Object>> output =
+                    shard.runStep(new Step(Position.BEGINNING, Position.atTime(stepEndNanos), false), input);
             int firstResult = GroupHarness.FIRST_RESULT_INDEX;
             for (int index = 0; index < filters.size(); index++) {
                 Filter filter = filters.get(index);

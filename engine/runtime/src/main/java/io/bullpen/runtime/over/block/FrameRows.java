@@ -2,6 +2,7 @@ package io.bullpen.runtime.over.block;
 
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.BufferPool;
+import io.bullpen.runtime.Origin;
 import io.bullpen.runtime.RowMask;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A subset of each {@link Tile}, such as the rows that pass the filters of one operator. Its mask is valid until the tile ends. Its
@@ -22,16 +24,27 @@ public final class FrameRows {
     private final Supplier<long[]> mask;
     private final Supplier<RowSelection> selectionBuffer;
     private final Map<Expression, Supplier<ValueArray>> valuesByExpression = new HashMap<>();
+    /** Lists the rows for other readers too. If it is null, the selection lists them itself. */
+    private @Nullable Origin origin;
+
     private long selectedTileNumber;
 
     /** What all subsets of one group share. */
     public record Source(Tile tile, Map<Expression, TileValues> values, Supplier<ValueEncoder> encoder) {}
 
-    public FrameRows(Source source, BufferPool.Borrower borrower, Supplier<long[]> mask) {
+    private FrameRows(Source source, BufferPool.Borrower borrower, Supplier<long[]> mask) {
         this.source = source;
         this.borrower = borrower;
         this.mask = mask;
         selectionBuffer = borrower.bindBuffer(RowSelection.class, RowSelection::new);
+    }
+
+    /** Returns rows that {@code origin} lists. Their selection may be read only while they are the current batch of an operator. */
+    public static FrameRows ofOrigin(
+            Source source, BufferPool.Borrower borrower, Supplier<long[]> mask, Origin origin) {
+        FrameRows rows = new FrameRows(source, borrower, mask);
+        rows.origin = origin;
+        return rows;
     }
 
     /** Returns the rows that are in any of {@code parts}, with buffers from {@code borrower}. */
@@ -82,7 +95,7 @@ public final class FrameRows {
     public RowSelection readSelection() {
         RowSelection selection = selectionBuffer.get();
         if (selectedTileNumber != getTile().getNumber()) {
-            selection.selectRows(getTile(), readMask());
+            selection.selectRows(getTile(), readMask(), origin);
             selectedTileNumber = getTile().getNumber();
         }
         return selection;
@@ -95,6 +108,12 @@ public final class FrameRows {
             Supplier<ValueArray> buffer = borrower.bindBuffer(ValueArray.class, ValueArray::new);
             return getTile().getScope().cachePerBatch(() -> values.readValues(readSelection(), getEncoder(), buffer));
         });
+    }
+
+    /** Returns a supplier of the read-only values of all rows of the tile. It supplies null if the selection is too small for that. */
+    public Supplier<@Nullable ValueArray> bindTileValues(Expression expression) {
+        TileValues values = Objects.requireNonNull(source.values().get(expression));
+        return () -> values.findTileValues(readSelection().getRowCount(), getEncoder());
     }
 
     /**

@@ -1,8 +1,10 @@
 package io.bullpen.runtime.over.block;
 
+import io.bullpen.runtime.Origin;
 import io.bullpen.runtime.RowMask;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Some rows of a {@link Tile}, numbered from 0, and their runs. No run is empty. */
 public final class RowSelection {
@@ -15,14 +17,16 @@ public final class RowSelection {
     private int[] keyIds = {};
     private int[] tileRows = {};
     private int[] runsByRow = {};
+    private @Nullable Origin origin;
     private int rowCount;
     private int runCount;
     private boolean complete;
     private boolean hasTileRows;
     private boolean hasRunsByRow;
 
-    /** Selects the rows of {@code tile} that are in {@code words}, which has the layout of a {@link RowMask}. */
-    public void selectRows(Tile tile, long[] words) {
+    /** Selects the rows of {@code tile} that are in {@code words}, which has the layout of a {@link RowMask}. Any {@code newOrigin} has those rows. */
+    public void selectRows(Tile tile, long[] words, @Nullable Origin newOrigin) {
+        origin = newOrigin;
         rowCount = ranked.copyFrom(words, tile.getRowCount());
         starts = IntArrays.grow(starts, tile.getRunCount() + 1, 0);
         tileRuns = IntArrays.grow(tileRuns, tile.getRunCount(), 0);
@@ -78,6 +82,14 @@ public final class RowSelection {
         return rowCount >= MIN_LONG_RUN_LENGTH * runCount;
     }
 
+    public int getLongestRunLength() {
+        int length = 0;
+        for (int run = 0; run < runCount; run++) {
+            length = Math.max(length, starts[run + 1] - starts[run]);
+        }
+        return length;
+    }
+
     /** Returns the first row of each run, followed by the row count. */
     public int[] getStarts() {
         return starts;
@@ -96,6 +108,9 @@ public final class RowSelection {
     public int[] getTileRows() {
         if (complete) {
             return RowMask.listAllRows();
+        }
+        if (origin != null) {
+            return origin.readRows();
         }
         if (!hasTileRows) {
             hasTileRows = true;

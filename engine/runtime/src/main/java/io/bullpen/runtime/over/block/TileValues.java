@@ -56,6 +56,12 @@ public final class TileValues {
         return buffer.get();
     }
 
+    /** Returns all rows of the tile, or null if it is not worth encoding for {@code neededCount} of them. */
+    @Nullable
+    ValueArray findTileValues(int neededCount, ValueEncoder encoder) {
+        return tryEncodeTile(neededCount, encoder) ? tileBuffer.get() : null;
+    }
+
     /** Returns the bounds of all rows of the tile, or null if it is not worth encoding for {@code neededCount} of them. */
     @Nullable
     ValueBounds findTileBounds(int neededCount, ValueEncoder encoder) {

@@ -50,7 +50,7 @@ public final class CursorValue extends FrameFunction {
         if (function == AggregateFunction.LAG) {
             cursor.readLeavingValues(columns.getFirst(), arguments.get()[0], valueBuffer.get());
         } else {
-            cursor.readFirstValues(columns.getFirst(), valueBuffer.get());
+            cursor.readFirstValues(columns.getFirst(), arguments.get()[0], valueBuffer.get());
         }
         rows.getEncoder().decodeValues(valueBuffer.get(), rowCount, results);
         scratchBorrower.returnBuffers();

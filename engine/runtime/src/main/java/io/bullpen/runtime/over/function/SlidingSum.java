@@ -6,17 +6,21 @@ import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.OverCall;
+import io.bullpen.runtime.BatchScope;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.Estimates;
+import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.over.block.EstimateBuffer;
 import io.bullpen.runtime.over.block.RowSelection;
 import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.runtime.over.history.FrameCursor;
 import io.bullpen.runtime.over.history.RowHistory;
+import io.bullpen.runtime.over.history.RowsCursor;
 import io.bullpen.runtime.over.history.SlotTable;
 import io.bullpen.runtime.over.sum.SumDigits;
 import io.bullpen.runtime.over.sum.SumFormat;
+import io.bullpen.runtime.over.sum.TileDigits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -26,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * COUNT, SUM or AVG of a bounded frame. A key's slots have the sum of its last frame, in a {@link SumFormat}. For each digit, one
- * pass computes what each row changes, and another adds those changes up. Sums are divided and rounded only when they are read.
+ * pass adds up the {@link FrameChanges}. Sums are divided and rounded only when they are read.
  */
 public final class SlidingSum extends FrameFunction {
     private final String name;
@@ -35,6 +39,8 @@ public final class SlidingSum extends FrameFunction {
     private final FrameCursor cursor;
     private final int column;
     private final Supplier<ValueArray> values;
+    private final Supplier<@Nullable ValueArray> tileValues;
+    private final TileDigits tileDigits;
     private final Supplier<SumDigits> sumBuffer;
     private final BufferPool.Borrower scratchBorrower;
     private final Supplier<Scratch> scratchBuffer;
@@ -47,6 +53,7 @@ public final class SlidingSum extends FrameFunction {
 
     private static final class Scratch {
         final SumDigits digits = new SumDigits();
+        final SumDigits enteringDigits = new SumDigits();
         final SumDigits runSums = new SumDigits();
         final ValueArray values = new ValueArray();
     }
@@ -60,6 +67,9 @@ public final class SlidingSum extends FrameFunction {
         this.column = column;
         argument = Objects.requireNonNull(call.aggregate().argument());
         values = rows.bindValues(argument);
+        tileValues = rows.bindTileValues(argument);
+        BatchScope scope = rows.getTile().getScope();
+        tileDigits = scope.share(List.of(TileDigits.class, argument), () -> new TileDigits(scope));
         sumBuffer = rows.getBorrower().bindBuffer(SumDigits.class, SumDigits::new);
         scratchBorrower = rows.createScratchBorrower();
         scratchBuffer = scratchBorrower.bindBuffer(Scratch.class, Scratch::new);
@@ -139,20 +149,24 @@ public final class SlidingSum extends FrameFunction {
         int rowCount = selection.getRowCount();
         Scratch scratch = scratchBuffer.get();
         loadPreviousSums(current, selection.getRunCount(), scratch);
-        SumDigits sums = sumBuffer.get();
-        cursor.readLeavingValues(column, values.get(), scratch.values);
-        int[] leavingEnds = cursor.getLeavingEnds();
-        if (leavingEnds == null) {
-            format.splitDifferences(values.get(), scratch.values, rowCount, sums, scratch.digits);
-        } else {
-            format.splitValues(values.get(), rowCount, sums);
-            format.splitValues(scratch.values, leavingEnds[rowCount - 1], scratch.digits);
+        ValueArray allValues = tileValues.get();
+        SumDigits entering = allValues == null ? scratch.enteringDigits : tileDigits.splitValues(allValues, format);
+        int[] enteringRows = allValues == null ? RowMask.listAllRows() : selection.getTileRows();
+        if (allValues == null) {
+            format.splitValues(values.get(), rowCount, entering);
         }
+        int[] leavingIndexes = cursor.readStoredValues(column, scratch.values);
+        int leavingCount = leavingIndexes[cursor instanceof RowsCursor ? selection.getRunCount() : rowCount - 1];
+        format.splitValues(scratch.values, leavingCount, scratch.digits);
         for (int digit = 0; digit < format.getDigitCount(); digit++) {
-            if (leavingEnds != null && leavingEnds[rowCount - 1] > 0) {
-                subtractLeavingValues(scratch.digits.getLane(digit), leavingEnds, rowCount, sums.getLane(digit));
+            var changes = new FrameChanges(
+                    entering.getLane(digit), enteringRows, scratch.digits.getLane(digit), leavingIndexes);
+            long[] sums = sumBuffer.get().reserveLane(digit, rowCount);
+            if (cursor instanceof RowsCursor) {
+                changes.sumRowsFrames(selection, cursor.getMaxSize(), scratch.runSums.getLane(digit), sums);
+            } else {
+                changes.sumRangeFrames(selection, scratch.runSums.getLane(digit), sums);
             }
-            accumulateChanges(selection, scratch.runSums.getLane(digit), sums.getLane(digit));
         }
         current.storeSums(cursor.getSlotRecords(), selection.getRunCount(), scratch.runSums);
         scratchBorrower.returnBuffers();
@@ -191,44 +205,6 @@ public final class SlidingSum extends FrameFunction {
                 scratch.runSums.getLane(digit)[run] += sum;
             }
         });
-    }
-
-    /** Any number of values can leave at a row. A difference of prefix sums adds them up without a branch. */
-    private static void subtractLeavingValues(long[] leaving, int[] ends, int rowCount, long[] changes) {
-        long sum = 0;
-        for (int i = 0, count = ends[rowCount - 1]; i <= count; i++) {
-            long addend = leaving[i];
-            leaving[i] = sum;
-            sum += addend;
-        }
-        long previousSum = 0;
-        for (int row = 0; row < rowCount; row++) {
-            long nextSum = leaving[ends[row]];
-            changes[row] -= nextSum - previousSum;
-            previousSum = nextSum;
-        }
-    }
-
-    /** Replaces the change at each row by the sum of its frame, and advances {@code runSums} to the end of each run. */
-    private static void accumulateChanges(RowSelection selection, long[] runSums, long[] lane) {
-        if (!selection.hasLongRuns()) {
-            int[] runsByRow = selection.getRunsByRow();
-            for (int row = 0, count = selection.getRowCount(); row < count; row++) {
-                long sum = runSums[runsByRow[row]] + lane[row];
-                runSums[runsByRow[row]] = sum;
-                lane[row] = sum;
-            }
-            return;
-        }
-        int[] starts = selection.getStarts();
-        for (int run = 0; run < selection.getRunCount(); run++) {
-            long sum = runSums[run];
-            for (int row = starts[run], end = starts[run + 1]; row < end; row++) {
-                sum += lane[row];
-                lane[row] = sum;
-            }
-            runSums[run] = sum;
-        }
     }
 
     /** The results of the sums of the current tile. */

@@ -10,12 +10,13 @@ import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.state.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Slides one frame along a lane of a history, and lists the rows that leave it. The history has already received the tile. The
+ * Slides one frame along a lane of a history, and lists the rows that leave it. Its chunks have already received the tile. The
  * <em>previous frame</em> of a run is that of the key's last row before the tile. If a slot is unknown, the history is searched.
  *
  * <pre>
@@ -32,8 +33,9 @@ public abstract class FrameCursor {
     final RowHistory history;
     final TileRecords records;
     final int slotOffset;
+    final long startNanos;
+    final LaneRings rings;
     private final int lane;
-    private final long startNanos;
     private final FrameRows rows;
     private final Supplier<Frames> frameBuffer;
     private final BufferPool.Borrower scratchBorrower;
@@ -45,9 +47,16 @@ public abstract class FrameCursor {
      *
      * @param name determines the cursor among those of {@code history} in all plans
      * @param sharesFrames true if the cursor omits the keys in whose frames {@code startNanos} hides no row
+     * @param rings returns the rings of the lane for some of {@code rows}
      */
     public record Source(
-            String name, RowHistory history, int lane, long startNanos, FrameRows rows, boolean sharesFrames) {}
+            String name,
+            RowHistory history,
+            int lane,
+            long startNanos,
+            FrameRows rows,
+            boolean sharesFrames,
+            Function<FrameRows, LaneRings> rings) {}
 
     /** The frames of one tile. */
     static final class Frames {
@@ -59,9 +68,11 @@ public abstract class FrameCursor {
         /** The runs whose slots were unknown. */
         final IntArrayList resetRuns = new IntArrayList();
 
-        /** The start and the end of each range of rows at which rows of the tile leave. They have no elements in {@code leavingRows}. */
-        final IntArrayList copiedRanges = new IntArrayList();
+        /** For each run of a ROWS frame, the index of its first element of {@code leavingRows}. */
+        int[] listStarts = {};
 
+        int[] compactStarts = {};
+        final ValueArray storedValues = new ValueArray();
         long[] leavingRows = {};
         int[] leavingEnds = {};
         long[] firstRows = {};
@@ -112,6 +123,7 @@ public abstract class FrameCursor {
         rows = source.sharesFrames()
                 ? source.rows().filterRows(mask -> removeSharedRuns(source.rows(), mask))
                 : source.rows();
+        rings = source.rings().apply(rows);
     }
 
     static boolean hasStart(long slot) {
@@ -166,11 +178,14 @@ public abstract class FrameCursor {
     /** Writes the size of each row's frame to {@code sizes}. */
     public abstract void computeSizes(long[] sizes);
 
+    /** Replaces {@code target} by a column of the leaving rows that the history has, and returns indexes that locate them. */
+    public abstract int[] readStoredValues(int column, ValueArray target);
+
     /** Replaces {@code target} by a column of the rows that leave, given that column of the rows that enter. */
     public abstract void readLeavingValues(int column, ValueArray entering, ValueArray target);
 
     /** Replaces {@code target} by a column of the first row of each frame. The cursor must have been created to find those. */
-    public final void readFirstValues(int column, ValueArray target) {
+    public void readFirstValues(int column, ValueArray entering, ValueArray target) {
         history.getFormats()
                 .readValues(
                         column, advanceFrames().firstRows, rows.readSelection().getRowCount(), target);
@@ -180,6 +195,14 @@ public abstract class FrameCursor {
     public final void visitPreviousFrame(int run, IntConsumer consumer) {
         Frames frames = advanceFrames();
         frames.pieceRows = LongArrays.grow(frames.pieceRows, PIECE_ROWS + CHUNK_ROWS, 0);
+        if (rings.hasRing(run)) {
+            int size = rings.countVisibleRows(run, getRowLimit(), startNanos);
+            for (int index = 0; index < size; index++) {
+                frames.pieceRows[index] = rings.findRow(run, size - index);
+            }
+            consumer.accept(size);
+            return;
+        }
         int tileRun = rows.readSelection().getTileRuns()[run];
         int position = getStart(frames.previousSlots[run]);
         for (int remaining = getSize(frames.previousSlots[run]); remaining > 0; ) {
@@ -212,7 +235,7 @@ public abstract class FrameCursor {
         if (advancedTileNumber != rows.getTile().getNumber()) {
             advancedTileNumber = rows.getTile().getNumber();
             RowSelection selection = rows.readSelection();
-            loadSlots(selection, frames);
+            findSlotRecords(selection, frames);
             slideFrames(selection, frames, walkBuffer.get().reserveRuns(selection.getRunCount()));
             scratchBorrower.returnBuffers();
         }
@@ -260,28 +283,38 @@ public abstract class FrameCursor {
         return bits;
     }
 
-    private void loadSlots(RowSelection selection, Frames frames) {
+    private void findSlotRecords(RowSelection selection, Frames frames) {
         int runCount = selection.getRunCount();
         int[] tileRuns = selection.getTileRuns();
         frames.slotRecords = LongArrays.grow(frames.slotRecords, runCount, 0);
+        long[] slotRecords = frames.slotRecords;
+        long[] tileSlotRecords = records.slotRecords;
+        for (int run = 0; run < runCount; run++) {
+            slotRecords[run] = tileSlotRecords[tileRuns[run]];
+        }
+        frames.resetRuns.clear();
+    }
+
+    /** Fills {@code frames.previousSlots}. A key with rings has no position, and its size only if every tile has stored that. */
+    final void loadSlots(RowSelection selection, Frames frames) {
+        int runCount = selection.getRunCount();
+        int[] tileRuns = selection.getTileRuns();
         frames.previousSlots = LongArrays.grow(frames.previousSlots, runCount, 0);
         long[] slotRecords = frames.slotRecords;
         long[] slots = frames.previousSlots;
-        long[] tileSlotRecords = records.slotRecords;
         long signBits = 0;
         for (int run = 0; run < runCount; run++) {
-            long record = tileSlotRecords[tileRuns[run]];
-            long slot = Memory.getLong(record + slotOffset);
-            slotRecords[run] = record;
+            long slot = Memory.getLong(slotRecords[run] + slotOffset);
             slots[run] = slot;
             signBits |= slot | (slot - 1);
         }
-        frames.resetRuns.clear();
         for (int run = 0; signBits < 0 && run < runCount; run++) {
             if (slots[run] == 0) {
                 slots[run] = toSlot(0, records.runPositions[tileRuns[run]]);
             } else if (slots[run] == SlotTable.UNKNOWN) {
-                slots[run] = findPreviousFrame(tileRuns[run]);
+                slots[run] = rings.hasRing(run)
+                        ? toSlot(rings.countVisibleRows(run, getRowLimit(), startNanos), 0)
+                        : findPreviousFrame(tileRuns[run]);
                 frames.resetRuns.add(run);
             }
         }
@@ -315,15 +348,26 @@ public abstract class FrameCursor {
             if (slot == SHARED) {
                 continue;
             }
-            if (getSize(slot) >= getRowLimit()
-                    || KeyRecord.findVisibleStart(records.records[tileRun], startNanos)
-                            == records.firstPositions[tileRun]) {
+            if (seesAllRows(tileRun, slot)) {
                 Memory.putLong(address, SHARED);
             } else {
                 addRows(mask.getWords(), tileStarts[tileRun], tileStarts[tileRun + 1]);
             }
         }
         mask.intersectWith(allRows.readMask());
+    }
+
+    /** Returns true if no frame of a run, whose cursor has {@code slot}, lacks a row because of the start. */
+    private boolean seesAllRows(int tileRun, long slot) {
+        long ringRecord = records.ringRecords[tileRun];
+        if (ringRecord == Memory.ZEROS) {
+            return getSize(slot) >= getRowLimit()
+                    || KeyRecord.findVisibleStart(records.records[tileRun], startNanos)
+                            == records.firstPositions[tileRun];
+        }
+        RingLayout layout = history.getRingLayout();
+        return RingTable.countVisibleRows(ringRecord, layout, lane, startNanos)
+                >= Math.min(getRowLimit(), RingTable.countVisibleRows(ringRecord, layout, lane, Long.MIN_VALUE));
     }
 
     private static void addRows(long[] words, int start, int end) {

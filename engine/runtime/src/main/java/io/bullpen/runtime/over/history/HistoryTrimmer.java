@@ -60,9 +60,14 @@ final class HistoryTrimmer {
         if (record.tryLoad(keyId)) {
             record.discardChunks(record.directory.size());
             records.removeRecord(keyId);
-            slots.removeKey(keyId);
-            removalListeners.forEach(listener -> listener.accept(keyId));
+            removeDerivedState(keyId);
         }
+    }
+
+    /** Removes the slots and the cached states of a key whose rows have changed outside a tile. */
+    void removeDerivedState(int keyId) {
+        slots.removeKey(keyId);
+        removalListeners.forEach(listener -> listener.accept(keyId));
     }
 
     /** Trims a key whose directory has been full, and gives that room in proportion to what remains. */

@@ -143,6 +143,31 @@ final class KeyRecord {
                 : ChunkLog.toReference(tag, records.readRecord(keyId) + OPEN_CHUNK);
     }
 
+    /** Replaces {@code target} by as many of the last rows of each lane as {@code retention} needs. */
+    void listLastRows(Retention retention, LaneRows target) {
+        target.reset(epoch);
+        for (int lane = 0; lane < retention.lanes().size(); lane++) {
+            int remaining = retention.lanes().get(lane).rowCount();
+            int boundaryIndex = boundaries.size();
+            long rowEpoch = epoch;
+            for (int index = directory.size(); remaining > 0 && index >= 0; index--) {
+                long chunk = findChunk(index);
+                long bits = lane < ChunkLog.countLanes(chunk) ? ChunkLog.readMask(chunk, lane) : 0;
+                for (; remaining > 0 && bits != 0; remaining--) {
+                    int row = CHUNK_ROWS - 1 - Long.numberOfLeadingZeros(bits);
+                    bits ^= 1L << row;
+                    while (boundaryIndex > 0
+                            && index * CHUNK_ROWS + row < (int) boundaries.getLong(boundaryIndex - 1) - first) {
+                        boundaryIndex -= 2;
+                        rowEpoch = boundaries.getLong(boundaryIndex);
+                    }
+                    target.addRow(ChunkLog.getFirstRow(chunk) + (long) row * chunks.getRowSize(chunk), rowEpoch);
+                }
+            }
+            target.finishLane();
+        }
+    }
+
     /** Discards the first {@code count} sealed chunks. */
     void discardChunks(int count) {
         for (int index = 0; index < count; index++) {

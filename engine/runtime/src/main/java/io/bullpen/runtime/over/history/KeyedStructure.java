@@ -21,6 +21,14 @@ public interface KeyedStructure {
 
     default void clearCache() {}
 
+    /** Sets the bit of each key that has state. */
+    default void markKeys(BitSet keyIds) {
+        getRecords().markIds(keyIds);
+    }
+
+    /** Precedes the tiles of a step that ends at {@code endNanos}. */
+    default void beginStep(long endNanos) {}
+
     void removeKey(int keyId);
 
     /** Passes the state of a key to {@code consumer}, in parts of a bounded size. That may release the addresses of the state. */

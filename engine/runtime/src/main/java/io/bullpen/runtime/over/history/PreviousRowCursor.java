@@ -59,19 +59,24 @@ public final class PreviousRowCursor extends RowsCursor {
 
     @Override
     void slideFrames(RowSelection selection, Frames frames, Walk walk) {
+        loadSlots(selection, frames);
         PreviousValues previous = previousBuffer.get();
-        int count = loadPreviousValues(selection, frames, walk, previous);
         previous.uncachedRuns.clear();
-        previous.uncachedRuns.addElements(0, walk.runs, 0, count);
+        int count = loadPreviousValues(selection, frames, walk, previous);
+        int ringRunCount = previous.uncachedRuns.size();
+        previous.uncachedRuns.addElements(ringRunCount, walk.runs, 0, count);
         loadFirstChunks(walk, count);
-        frames.leavingRows = LongArrays.grow(frames.leavingRows, count, 0);
+        frames.leavingRows = LongArrays.grow(frames.leavingRows, ringRunCount + count, 0);
+        for (int index = 0; index < ringRunCount; index++) {
+            frames.leavingRows[index] = rings.findRow(previous.uncachedRuns.getInt(index), 1);
+        }
         for (int index = 0; index < count; index++) {
-            frames.leavingRows[index] = findNextRow(walk, index);
+            frames.leavingRows[ringRunCount + index] = findNextRow(walk, index);
         }
         storeLastRows(selection, frames.slotRecords);
     }
 
-    /** Lists the runs that must read the history in {@code walk}, and returns their count. */
+    /** Lists the uncached runs with rings in {@code previous}, and those with chunks in {@code walk}. Returns the count of the latter. */
     private int loadPreviousValues(RowSelection selection, Frames frames, Walk walk, PreviousValues previous) {
         previous.wordsByRun = LongArrays.grow(previous.wordsByRun, selection.getRunCount(), 0);
         int count = 0;
@@ -80,6 +85,10 @@ public final class PreviousRowCursor extends RowsCursor {
             long word = Memory.getLong(frames.slotRecords[run] + valueOffset);
             previous.wordsByRun[run] = getSize(slot) == 0 ? ValueArray.NULL_WORD : word;
             if (word == SlotTable.UNKNOWN && getSize(slot) > 0) {
+                if (rings.hasRing(run)) {
+                    previous.uncachedRuns.add(run);
+                    continue;
+                }
                 walk.runs[count] = run;
                 walk.tileRuns[count] = selection.getTileRuns()[run];
                 walk.chunkPositions[count++] = getStart(slot);
@@ -97,6 +106,7 @@ public final class PreviousRowCursor extends RowsCursor {
             int row = starts[run + 1] - 1;
             long word = entering.getWords()[row];
             boolean isWide = entering.getHighWord(row) != word >> 63;
+            // The position of a key with rings is arbitrary.
             Memory.putLong(
                     slotRecords[run] + slotOffset, toSlot(1, records.findPosition(tileRuns[run], tileRows[row])));
             Memory.putLong(slotRecords[run] + valueOffset, isWide ? SlotTable.UNKNOWN : word);

@@ -71,9 +71,16 @@ public final class RangeCursor extends FrameCursor {
 
     @Override
     public void readLeavingValues(int column, ValueArray entering, ValueArray target) {
+        readStoredValues(column, target);
+    }
+
+    /** Returns {@link #getLeavingEnds}. */
+    @Override
+    public int[] readStoredValues(int column, ValueArray target) {
         Frames frames = advanceFrames();
         int count = frames.leavingEnds[getRows().readSelection().getRowCount() - 1];
         history.getFormats().readValues(column, frames.leavingRows, count, target);
+        return frames.leavingEnds;
     }
 
     @Override
@@ -83,6 +90,7 @@ public final class RangeCursor extends FrameCursor {
 
     @Override
     void slideFrames(RowSelection selection, Frames frames, Walk walk) {
+        loadSlots(selection, frames);
         int rowCount = selection.getRowCount();
         frames.leavingEnds = IntArrays.grow(frames.leavingEnds, rowCount, 0);
         frames.firstRows = LongArrays.grow(frames.firstRows, findsFirstRows ? rowCount : 0, 0);

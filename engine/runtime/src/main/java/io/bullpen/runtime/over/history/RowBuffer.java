@@ -58,6 +58,17 @@ public final class RowBuffer {
         return extendedWords;
     }
 
+    /** Moves the packed row at each index to that element of {@code targetRows}, which ascend. */
+    void scatterSlices(int[] targetRows) {
+        for (int slice = 0; slice < sliceCount; slice++) {
+            long[] words = LongArrays.grow(slices[slice], targetRows[rowCount - 1] + 1);
+            slices[slice] = words;
+            for (int row = rowCount - 1; row >= 0; row--) {
+                words[targetRows[row]] = words[row];
+            }
+        }
+    }
+
     long[][] resetSlices(int count) {
         sliceCount = count;
         if (slices.length < count) {

@@ -73,6 +73,11 @@ final class RowFormats {
         return rowSizes.length - 1;
     }
 
+    /** Returns the reference of a row in which all columns are NULL. */
+    long getNullRow() {
+        return (long) getCurrentFormat() << ADDRESS_BITS | Memory.ZEROS | Long.MIN_VALUE;
+    }
+
     /** Returns the bytes of a row, by format. */
     int[] getRowSizes() {
         return rowSizes;

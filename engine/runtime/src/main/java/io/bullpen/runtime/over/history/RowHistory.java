@@ -22,12 +22,14 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /**
  * The recent rows of each key, stored once for up to 64 filters. Each filter has a <em>lane</em>, which is a bit per row. Only the
- * {@link KeyRecord} of a key changes, and its full chunks are appended to a {@link ChunkLog}.
+ * {@link KeyRecord} of a key changes, and its full chunks are appended to a {@link ChunkLog}. For short ROWS frames, the keys that
+ * {@link KeyRates} chooses have a record in a {@link RingTable} instead.
  *
  * <pre>
  * exported part: | epoch: varint | row count: varint | lane count: varint | for each 64 rows: a word per lane | a vector per column |
@@ -53,6 +55,10 @@ public final class RowHistory implements KeyedStructure {
     private final KeyRecord copy;
     private final SlotTable slots;
     private final TileRecords tileRecords;
+    private final RingTable rings;
+    private final boolean usesRings;
+    private final KeyRates rates = new KeyRates();
+    private final LaneRows movedRows = new LaneRows();
     private final List<Runnable> growthListeners = new ArrayList<>();
 
     /** The keys whose directories have been full since the last {@link #trimKeys}. */
@@ -84,6 +90,8 @@ public final class RowHistory implements KeyedStructure {
         trimmer = new HistoryTrimmer(records, chunks, formats, decoder, slots, retention);
         copy = new KeyRecord(records, chunks);
         tileRecords = new TileRecords(chunks, slots);
+        usesRings = retention.usesRings();
+        rings = new RingTable(state.openTable(name + " rings"), formats, types.size(), retention, epoch);
     }
 
     public int getLaneCount() {
@@ -135,15 +143,54 @@ public final class RowHistory implements KeyedStructure {
         hasGrown |= formats.admitValues(column, bounds);
     }
 
-    /** Appends the rows of {@code selection}, which {@code rows} holds, and whose values have been admitted. Cursors can read them until {@link #trimKeys}. */
+    /** Begins a tile in which {@code selection} has the rows of all lanes, whose values have been admitted. */
+    public void beginTile(RowSelection selection) {
+        tileRecords.loadRings(selection, rings);
+    }
+
+    /** Returns true if some keys of the tile have rings, to which {@link LaneRings} appends. */
+    public boolean hasRings() {
+        return tileRecords.hasRings();
+    }
+
+    /** Packs {@code rows}, which are those of {@link #beginTile}, for the rings. They must stay unchanged until the tile ends. */
+    public void packRingRows(RowSelection selection, RowBuffer rows) {
+        formats.packRows(rows);
+        if (!selection.isComplete()) {
+            rows.scatterSlices(selection.getTileRows());
+        }
+        tileRecords.setPackedRows(rows);
+    }
+
+    /** Returns true if no key of the tile has chunks. */
+    public boolean hasOnlyRings() {
+        return tileRecords.hasOnlyRings();
+    }
+
+    /** {@code tileRun} must have a row of some lane. */
+    public boolean hasRings(int tileRun) {
+        return tileRecords.ringRecords[tileRun] != Memory.ZEROS;
+    }
+
+    /** Appends the rows of {@code selection}, which {@code rows} holds, and whose keys have chunks. Cursors can read them until {@link #trimKeys}. */
     public void appendTile(RowSelection selection, RowBuffer rows) {
         appendRuns(selection.getKeyIds(), selection.getStarts(), selection.getRunCount(), rows, epoch);
+        tileRecords.loadRecords(selection, addresses);
+    }
+
+    /** Prepares the cursors, after any {@link #appendTile}. {@code selection} is that of {@link #beginTile}, and is not empty. */
+    public void loadSlots(RowSelection selection) {
         if (hasGrown || retention.isRange()) {
             hasGrown = false;
             growthListeners.forEach(Runnable::run);
         }
-        if (!slots.isEmpty()) {
-            tileRecords.loadRecords(selection, addresses);
+        if (slots.isEmpty()) {
+            return;
+        }
+        addresses = LongArrays.grow(addresses, selection.getRunCount(), 0);
+        tileRecords.loadSlots(selection, addresses);
+        if (usesRings) {
+            countRuns(selection);
         }
     }
 
@@ -152,12 +199,24 @@ public final class RowHistory implements KeyedStructure {
         appendRows(keyId, rows, epoch);
     }
 
-    /** Discards old rows of the keys that have gained many. It must follow each tile. */
+    /** Discards old rows of the keys that have gained many, and moves keys between chunks and rings. It must follow each tile. */
     public void trimKeys() {
-        for (int index = 0; index < fullKeyIds.size(); index++) {
-            trimmer.trimKey(fullKeyIds.getInt(index));
-        }
-        fullKeyIds.clear();
+        rates.frequentKeyIds.forEach(this::moveToRings);
+        rates.frequentKeyIds.clear();
+        rates.rareKeyIds.forEach(this::moveToChunks);
+        rates.rareKeyIds.clear();
+        trimFullKeys();
+    }
+
+    @Override
+    public void beginStep(long endNanos) {
+        rates.setTime(endNanos);
+    }
+
+    @Override
+    public void markKeys(BitSet keyIds) {
+        records.markIds(keyIds);
+        rings.getRecords().markIds(keyIds);
     }
 
     @Override
@@ -167,12 +226,19 @@ public final class RowHistory implements KeyedStructure {
 
     @Override
     public long getLiveBytes() {
-        return records.getLiveBytes() + chunks.getLiveBytes() + slots.getLiveBytes();
+        return records.getLiveBytes()
+                + rings.getRecords().getLiveBytes()
+                + chunks.getLiveBytes()
+                + slots.getLiveBytes();
     }
 
     @Override
     public void removeKey(int keyId) {
         trimmer.removeKey(keyId);
+        if (isInRings(keyId)) {
+            rings.getRecords().removeRecord(keyId);
+            trimmer.removeDerivedState(keyId);
+        }
     }
 
     @Override
@@ -235,7 +301,9 @@ public final class RowHistory implements KeyedStructure {
         if (types.stream().noneMatch(ValueEncoder::isString)) {
             return;
         }
-        for (int keyId = records.findNextId(0); keyId >= 0; keyId = records.findNextId(keyId + 1)) {
+        BitSet keyIds = new BitSet();
+        markKeys(keyIds);
+        for (int keyId = keyIds.nextSetBit(0); keyId >= 0; keyId = keyIds.nextSetBit(keyId + 1)) {
             decodeKey(keyId, (rows, _) -> {
                 for (int column = 0; column < types.size(); column++) {
                     ValueArray values = rows.columns[column];
@@ -264,6 +332,10 @@ public final class RowHistory implements KeyedStructure {
         return chunks;
     }
 
+    RingLayout getRingLayout() {
+        return rings.getLayout();
+    }
+
     TileRecords getTileRecords() {
         return tileRecords;
     }
@@ -274,6 +346,10 @@ public final class RowHistory implements KeyedStructure {
 
     /** Passes on the rows of a key that are in any lane, in parts that have one epoch. */
     private void decodeKey(int keyId, PartConsumer consumer) {
+        if (isInRings(keyId)) {
+            decodeRings(keyId, consumer);
+            return;
+        }
         if (!copy.tryLoad(keyId)) {
             return;
         }
@@ -296,13 +372,61 @@ public final class RowHistory implements KeyedStructure {
         }
     }
 
+    /** Is {@link #decodeKey} for a key with rings. All parts are decoded first, because {@code consumer} may release the addresses. */
+    private void decodeRings(int keyId, PartConsumer consumer) {
+        rings.listRows(keyId, movedRows);
+        decoder.decodeLanes(movedRows).forEach((rowEpoch, rows) -> consumer.acceptPart(rows, rowEpoch));
+    }
+
+    private void trimFullKeys() {
+        for (int index = 0; index < fullKeyIds.size(); index++) {
+            trimmer.trimKey(fullKeyIds.getInt(index));
+        }
+        fullKeyIds.clear();
+    }
+
+    private boolean isInRings(int keyId) {
+        return rings.getRecords().getRecordBytes(keyId) > 0;
+    }
+
+    private void countRuns(RowSelection selection) {
+        rates.setRingBytes(rings.getLayout().getBoundaryOffset(0));
+        int[] starts = selection.getStarts();
+        int[] tileRuns = selection.getTileRuns();
+        int[] keyIds = selection.getKeyIds();
+        for (int run = 0, runCount = selection.getRunCount(); run < runCount; run++) {
+            long address = tileRecords.slotRecords[tileRuns[run]] + SlotTable.RATE_OFFSET;
+            rates.countRun(keyIds[run], address, starts[run + 1] - starts[run], hasRings(tileRuns[run]));
+        }
+    }
+
+    /** Every frame keeps its rows, so the sums in the key's slots stay valid. */
+    private void moveToRings(int keyId) {
+        if (copy.tryLoad(keyId)) {
+            copy.listLastRows(retention, movedRows);
+            rings.storeRows(keyId, movedRows);
+            copy.discardChunks(copy.directory.size());
+            records.removeRecord(keyId);
+        }
+    }
+
+    private void moveToChunks(int keyId) {
+        rings.listRows(keyId, movedRows);
+        SortedMap<Long, RowBuffer> partsByEpoch = decoder.decodeLanes(movedRows);
+        removeKey(keyId);
+        partsByEpoch.forEach((rowEpoch, rows) -> appendRows(keyId, rows, rowEpoch));
+    }
+
     private void appendRows(int keyId, RowBuffer rows, long rowEpoch) {
-        slots.removeKey(keyId);
+        if (isInRings(keyId)) {
+            moveToChunks(keyId);
+        }
+        trimmer.removeDerivedState(keyId);
         for (int column = 0; column < types.size(); column++) {
             admitValues(column, ValueBounds.measureValues(rows.columns[column], rows.rowCount, types.get(column)));
         }
         appendRuns(new int[] {keyId}, new int[] {0, rows.rowCount}, 1, rows, rowEpoch);
-        trimKeys();
+        trimFullKeys();
     }
 
     /** Leaves the record of each run in {@link #addresses}. */

@@ -16,19 +16,21 @@ import java.util.BitSet;
  * an earlier one gets {@link #UNKNOWN} there when it is next used.
  *
  * <pre>
- * record: | generation: 64 bits | slots |
+ * record: | generation: 64 bits | the slot of {@link KeyRates} | slots |
  * header: | generation | slot count | for each slot: hash of its name | index | generation |
  * </pre>
  */
 public final class SlotTable {
     public static final long UNKNOWN = Long.MIN_VALUE;
 
+    static final int RATE_OFFSET = Long.BYTES;
+
     private final RecordTable records;
     private final Long2ObjectMap<Slot> storedSlots = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Slot> openSlots = new Long2ObjectLinkedOpenHashMap<>();
 
-    /** Index 0 is that of the generation. */
-    private final BitSet usedIndexes = BitSet.valueOf(new long[] {1});
+    /** Index 0 is that of the generation, and index 1 that of the rate. */
+    private final BitSet usedIndexes = BitSet.valueOf(new long[] {0b11});
 
     private long generation = 1;
 

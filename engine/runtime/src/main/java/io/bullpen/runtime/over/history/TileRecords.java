@@ -7,6 +7,9 @@ import io.bullpen.runtime.over.block.RowSelection;
 import io.bullpen.state.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The records of the keys to which a history has appended the current tile, by run of the tile. All its cursors read them. */
 final class TileRecords {
@@ -16,6 +19,10 @@ final class TileRecords {
 
     long[] records = {};
     long[] slotRecords = {};
+
+    /** {@link Memory#ZEROS} for a key that has chunks. Of the other arrays, only {@link #slotRecords} applies to a key with rings. */
+    long[] ringRecords = {};
+
     int[] firstPositions = {};
 
     /** The position of the run's first row. */
@@ -27,21 +34,55 @@ final class TileRecords {
     private long[] directories = {};
     private int[] sealedCounts = {};
     private long openChunkOffset;
+    private int runCount;
+    private int ringRunCount;
+    private @Nullable RowBuffer packedRows;
 
     TileRecords(ChunkLog chunks, SlotTable slots) {
         this.chunks = chunks;
         this.slots = slots;
     }
 
-    /** {@code addresses} has the record of each run of {@code selection}, after its rows were appended, and is overwritten. */
+    boolean hasRings() {
+        return ringRunCount > 0;
+    }
+
+    boolean hasOnlyRings() {
+        return ringRunCount == runCount;
+    }
+
+    /** Returns the rows of all lanes for the rings, with an element for each row of the tile. */
+    RowBuffer getPackedRows() {
+        return Objects.requireNonNull(packedRows);
+    }
+
+    void setPackedRows(RowBuffer rows) {
+        packedRows = rows;
+    }
+
+    /** Begins a tile in which {@code selection} has the rows of all lanes. */
+    void loadRings(RowSelection selection, RingTable rings) {
+        runCount = selection.getRunCount();
+        ringRunCount = 0;
+        if (runCount == 0) {
+            return;
+        }
+        int tileRunLimit = selection.getTileRuns()[runCount - 1] + 1;
+        reserveRuns(tileRunLimit);
+        if (rings.getRecords().getRecordCount() == 0) {
+            Arrays.fill(ringRecords, 0, tileRunLimit, Memory.ZEROS);
+        } else {
+            ringRunCount = rings.findRecords(selection.getKeyIds(), runCount, selection.getTileRuns(), ringRecords);
+        }
+    }
+
+    /** {@code addresses} has the record of each run of {@code selection}, after its rows were appended to chunks. */
     void loadRecords(RowSelection selection, long[] addresses) {
         int[] tileRuns = selection.getTileRuns();
         int[] starts = selection.getStarts();
-        int runCount = selection.getRunCount();
-        reserveRuns(tileRuns[runCount - 1] + 1);
         appendedRows.copyFrom(selection.getMask());
         openChunkOffset = ChunkLog.toReference(chunks.getCurrentTag(), KeyRecord.OPEN_CHUNK);
-        for (int run = 0; run < runCount; run++) {
+        for (int run = 0; run < selection.getRunCount(); run++) {
             int tileRun = tileRuns[run];
             long record = addresses[run];
             int first = Memory.getInt(record + KeyRecord.FIRST);
@@ -53,12 +94,17 @@ final class TileRecords {
             positionOffsets[tileRun] = end - starts[run + 1];
             runPositions[tileRun] = end - starts[run + 1] + starts[run];
         }
+    }
+
+    /** Follows {@link #loadRecords}, with the selection of {@link #loadRings}. It overwrites {@code addresses}. */
+    void loadSlots(RowSelection selection, long[] addresses) {
+        int[] tileRuns = selection.getTileRuns();
         int[] keyIds = selection.getKeyIds();
         slots.writeRecords(keyIds, runCount, addresses);
         for (int run = 0; run < runCount; run++) {
             int tileRun = tileRuns[run];
-            slotRecords[tileRun] =
-                    slots.upgradeRecord(keyIds[run], addresses[run], runPositions[tileRun] != firstPositions[tileRun]);
+            boolean hasRows = ringRecords[tileRun] != Memory.ZEROS || runPositions[tileRun] != firstPositions[tileRun];
+            slotRecords[tileRun] = slots.upgradeRecord(keyIds[run], addresses[run], hasRows);
         }
     }
 
@@ -104,6 +150,7 @@ final class TileRecords {
     private void reserveRuns(int length) {
         records = LongArrays.grow(records, length, 0);
         slotRecords = LongArrays.grow(slotRecords, length, 0);
+        ringRecords = LongArrays.grow(ringRecords, length, 0);
         directories = LongArrays.grow(directories, length, 0);
         firstPositions = IntArrays.grow(firstPositions, length, 0);
         sealedCounts = IntArrays.grow(sealedCounts, length, 0);

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public sealed interface SumFormat permits CountFormat, WordFormat, WideFormat, DoubleFormat {
+    /** Short frames count in this many bits if that takes no further digit, so that they share their {@link TileDigits}. */
+    int COMMON_COUNT_BITS = 9;
     /** Returns the cheapest format for {@code maxFrameSize} values within {@code bounds}, or null if none can hold them. */
     static @Nullable SumFormat chooseFormat(
             AggregateFunction function, SqlType type, ValueBounds bounds, int maxFrameSize) {
@@ -27,6 +29,12 @@ public sealed interface SumFormat permits CountFormat, WordFormat, WideFormat, D
         }
         boolean average = function == AggregateFunction.AVG;
         int countBits = Integer.SIZE - Integer.numberOfLeadingZeros(maxFrameSize);
+        SumFormat least = fitValues(type, bounds, countBits, average);
+        SumFormat common = fitValues(type, bounds, Math.max(countBits, COMMON_COUNT_BITS), average);
+        return least != null && common != null && least.getDigitCount() == common.getDigitCount() ? common : least;
+    }
+
+    private static @Nullable SumFormat fitValues(SqlType type, ValueBounds bounds, int countBits, boolean average) {
         if (type.kind() == TypeKind.DOUBLE) {
             return bounds.isWide() ? null : DoubleFormat.fitExponents(bounds, countBits, average);
         }
@@ -47,20 +55,6 @@ public sealed interface SumFormat permits CountFormat, WordFormat, WideFormat, D
 
     /** Replaces the numbers of {@code target} by the first {@code count} of {@code values}. */
     void splitValues(ValueArray values, int count, SumDigits target);
-
-    /** Replaces the numbers of {@code target} by {@code added} minus {@code removed}. It may overwrite {@code scratch}. */
-    default void splitDifferences(
-            ValueArray added, ValueArray removed, int count, SumDigits target, SumDigits scratch) {
-        splitValues(added, count, target);
-        splitValues(removed, count, scratch);
-        for (int digit = 0; digit < getDigitCount(); digit++) {
-            long[] differences = target.getLane(digit);
-            long[] subtrahends = scratch.getLane(digit);
-            for (int i = 0; i < count; i++) {
-                differences[i] -= subtrahends[i];
-            }
-        }
-    }
 
     /** Returns the sum with the digits {@code lower} and {@code upper}, which must be one of integers. */
     default FrameSum joinDigits(long lower, long upper) {

@@ -30,16 +30,6 @@ record WordFormat(int countBits, int scale, boolean average) implements SumForma
     }
 
     @Override
-    public void splitDifferences(ValueArray added, ValueArray removed, int count, SumDigits target, SumDigits scratch) {
-        long[] addedWords = added.getWords();
-        long[] removedWords = removed.getWords();
-        long[] digits = target.reserveLane(0, count);
-        for (int i = 0; i < count; i++) {
-            digits[i] = toDigit(addedWords[i]) - toDigit(removedWords[i]);
-        }
-    }
-
-    @Override
     public FrameSum joinDigits(long lower, long upper) {
         return new FrameSum(Counts.getCount(lower, countBits), lower >> 63, lower >> countBits);
     }
