@@ -20,6 +20,7 @@ One file per design decision, with the options, their measurements and the wrong
 - [What is left in the operators of a mix](flat-profile.md)
 - [Long runs, prefetching and the checkpoint pause](runs-and-prefetching.md)
 - [One definition per scalar function](function-library.md)
+- [Java functions](java-functions.md)
 - [One definition per aggregate](aggregate-definitions.md)
 - [Decimal types above 38 digits](decimal-types.md)
 - [Packed rows, tiles, and one row order per key set](tiles.md)

@@ -47,5 +47,10 @@
       <artifactId>bullpen-expectation</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-fixtures</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

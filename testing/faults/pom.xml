@@ -33,6 +33,11 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-fixtures</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <profiles>

@@ -93,15 +93,24 @@ final class DefinitionParser {
             });
         }
         SqlType resultType = cursor.tryConsume("returns") ? TypeParser.readType(cursor) : null;
+        List<Column> columns = List.copyOf(parameters.values());
         while (!cursor.tryConsume("return")) {
+            if (cursor.peekToken().matches("language") && cursor.peekToken(1).matches("java")) {
+                if (resultType == null) {
+                    throw cursor.createSyntaxError("RETURNS and a type before LANGUAGE JAVA");
+                }
+                cursor.expectTokens("language", "java");
+                JavaBody body = JavaBody.readClause(cursor, columns, resultType);
+                return new Statement.CreateFunction(
+                        name, columns, resultType, SqlText.of(body.formatClause()), body, onExisting);
+            }
             if (!cursor.tryConsume("language", "sql")
                     && !cursor.tryConsume("immutable")
                     && !cursor.tryConsume("deterministic")) {
                 throw cursor.createSyntaxError("RETURN and an expression");
             }
         }
-        return new Statement.CreateFunction(
-                name, List.copyOf(parameters.values()), resultType, data.readFragment(), onExisting);
+        return new Statement.CreateFunction(name, columns, resultType, data.readFragment(), null, onExisting);
     }
 
     private Statement.CreateQuery readCreateQuery(boolean orReplace) {

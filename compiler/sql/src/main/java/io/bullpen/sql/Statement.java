@@ -90,7 +90,12 @@ public sealed interface Statement {
                 case CreateView view -> new CreateView(name(), view.columnNames(), view.query(), OnExisting.REPLACE);
                 case CreateFunction function ->
                     new CreateFunction(
-                            name(), function.parameters(), function.resultType(), function.body(), OnExisting.REPLACE);
+                            name(),
+                            function.parameters(),
+                            function.resultType(),
+                            function.body(),
+                            function.javaBody(),
+                            OnExisting.REPLACE);
             };
         }
 
@@ -103,9 +108,14 @@ public sealed interface Statement {
     record CreateView(String name, List<String> columnNames, SqlText query, OnExisting onExisting)
             implements CreateDefinition {}
 
-    /** Creates a function. A null {@code resultType} means that of the body. */
+    /** Creates a function. A null {@code resultType} means that of the body. The {@code body} of a Java function is its clause. */
     record CreateFunction(
-            String name, List<Column> parameters, @Nullable SqlType resultType, SqlText body, OnExisting onExisting)
+            String name,
+            List<Column> parameters,
+            @Nullable SqlType resultType,
+            SqlText body,
+            @Nullable JavaBody javaBody,
+            OnExisting onExisting)
             implements CreateDefinition {}
 
     /** Creates an index on the results of {@code query}. */

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param gaps oldest first
  * @param failures oldest first, for as long as their queries are in the catalog
  * @param history oldest first
+ * @param jars by hash
  */
 public record Catalog(
         @Stored("version") long version,
@@ -46,7 +47,8 @@ public record Catalog(
         @Stored(value = "history", defaultJson = "[]") List<HistoryEntry> history,
         @Stored(value = "failedWorkers", defaultJson = "[]") List<FailedWorker> failedWorkers,
         @Stored(value = "indexes", defaultJson = "{}") SortedMap<String, IndexEntry> indexes,
-        @Stored(value = "roles", defaultJson = "{}") SortedMap<String, RoleEntry> roles) {
+        @Stored(value = "roles", defaultJson = "{}") SortedMap<String, RoleEntry> roles,
+        @Stored(value = "jars", defaultJson = "{}") SortedMap<String, JarEntry> jars) {
     public static final Catalog EMPTY = new Catalog(
             0,
             1,
@@ -63,9 +65,11 @@ public record Catalog(
             List.of(),
             List.of(),
             new TreeMap<>(),
+            new TreeMap<>(),
             new TreeMap<>());
 
     public Catalog {
+        jars = Collections.unmodifiableSortedMap(jars);
         users = Collections.unmodifiableSortedMap(users);
         streams = Collections.unmodifiableSortedMap(streams);
         references = Collections.unmodifiableSortedMap(references);
@@ -109,7 +113,8 @@ public record Catalog(
                 history,
                 failedWorkers,
                 indexes,
-                roles);
+                roles,
+                jars);
     }
 
     public Optional<UserEntry> findUser(String name) {

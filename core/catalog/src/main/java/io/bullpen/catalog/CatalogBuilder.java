@@ -30,6 +30,7 @@ final class CatalogBuilder {
     private final SortedMap<Integer, PlanEntry> plans;
     private final SortedMap<String, IndexEntry> indexes;
     private final SortedMap<String, RoleEntry> roles;
+    private final SortedMap<String, JarEntry> jars;
     private final List<SourceGap> gaps;
     private final List<QueryFailure> failures;
     /** The tables, definitions and indexes that the transaction removes. */
@@ -55,6 +56,7 @@ final class CatalogBuilder {
         plans = new TreeMap<>(previous.plans());
         indexes = new TreeMap<>(previous.indexes());
         roles = new TreeMap<>(previous.roles());
+        jars = new TreeMap<>(previous.jars());
         gaps = new ArrayList<>(previous.gaps());
         failures = new ArrayList<>(previous.failures());
         history = previous.history();
@@ -71,6 +73,8 @@ final class CatalogBuilder {
                 roles.remove(name);
                 changeRights(rights -> rights.removeRoles(List.of(name)));
             }
+            case JarEntry entry -> jars.put(entry.hash(), entry);
+            case CatalogChange.RemoveJar(String hash) -> jars.remove(hash);
             case StreamEntry entry -> streams.put(entry.table().name(), entry);
             case ReferenceEntry entry -> references.put(entry.table().name(), entry);
             case CatalogChange.PutDefinition(Definition definition) -> definitions.put(definition.name(), definition);
@@ -239,6 +243,7 @@ final class CatalogBuilder {
                 history,
                 failedWorkers,
                 indexes,
-                roles);
+                roles,
+                jars);
     }
 }

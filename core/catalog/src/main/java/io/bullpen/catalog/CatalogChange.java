@@ -24,6 +24,8 @@ public sealed interface CatalogChange
                 QueryFailure,
                 HistoryEntry,
                 IndexEntry,
+                JarEntry,
+                CatalogChange.RemoveJar,
                 CatalogChange.RemoveIndex,
                 CatalogChange.PutDefinition,
                 CatalogChange.RemoveDefinition,
@@ -127,6 +129,9 @@ public sealed interface CatalogChange
             this(table, change, false);
         }
     }
+
+    @Stored("RemoveJar")
+    record RemoveJar(@Stored("hash") String hash) implements CatalogChange {}
 
     /** Adds to {@link ReferenceEntry#schedule}. */
     @Stored("ScheduleChange")

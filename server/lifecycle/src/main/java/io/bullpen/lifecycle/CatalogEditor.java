@@ -171,6 +171,10 @@ public final class CatalogEditor {
         return control;
     }
 
+    public Consumer<String> createJarCheck(SessionUser user) {
+        return user.createJarCheck(control.getCatalog(), log);
+    }
+
     public StreamSampler getSampler() {
         return sampler;
     }

@@ -53,8 +53,13 @@ record ProjectCommands(WriteCommands writes, Lock lock, Consumer<String> notices
         List<ChangeEffect> predicted = new ArrayList<>();
         List<ChangeEffect> performed = new ArrayList<>();
         try {
-            ProjectDiff diff =
-                    new ProjectDiff(statement, writes.getCatalog(), writes.getStatus(), writes.getUser(), notices);
+            ProjectDiff diff = new ProjectDiff(
+                    statement,
+                    writes.getCatalog(),
+                    writes.getStatus(),
+                    writes.getUser(),
+                    writes.createJarCheck(),
+                    notices);
             WriteCommands dryRun = writes.createDryRun(statement.dryRun() ? notices : _ -> {})
                     .withExemptDependents(diff.listManagedNames());
             for (Function<Catalog, List<Change>> phase : diff.listPhases()) {

@@ -94,6 +94,10 @@ final class WriteCommands {
         return control.getStatus();
     }
 
+    Consumer<String> createJarCheck() {
+        return editor.createJarCheck(user);
+    }
+
     SessionUser getUser() {
         return user;
     }

@@ -126,6 +126,9 @@ public final class SlicePlanner {
     public static Optional<String> findObstacle(List<PhysicalOperator.StartedCall> calls) {
         for (PhysicalOperator.StartedCall started : calls) {
             AggregateFunction function = started.call().aggregate().function();
+            if (function == AggregateFunction.JAVA_AGGREGATE) {
+                return Optional.of("a Java aggregate needs the final state of the slice before it");
+            }
             if (function == AggregateFunction.EMA || function == AggregateFunction.VARIABLE_EMA) {
                 return Optional.of(
                         "EMA rounds after every row, so a slice needs the final result of the slice before it");

@@ -10,8 +10,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the views and functions of a statement, and tracks whose text is being bound. */
@@ -56,6 +58,13 @@ final class DefinitionExpander {
     @Nullable
     Definition findDefinition(SqlIdentifier name) {
         return SqlNodes.hasName(name, name.names.getLast()) ? definitions.get(name.names.getLast()) : null;
+    }
+
+    @Nullable
+    Definition findFunction(SqlCall call) {
+        return call.getOperator() instanceof SqlUnresolvedFunction operator
+                ? findDefinition(operator.getNameAsId())
+                : null;
     }
 
     /** Must precede the use of the table or view called {@code name}, so that no error reveals its columns. */

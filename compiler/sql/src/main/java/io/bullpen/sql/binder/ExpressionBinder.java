@@ -4,6 +4,7 @@ import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
+import io.bullpen.functions.user.JavaRoutine;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -30,7 +32,6 @@ import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
-import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.apache.calcite.sql.fun.SqlTrimFunction;
 import org.jspecify.annotations.Nullable;
@@ -163,9 +164,7 @@ final class ExpressionBinder {
     }
 
     private Expression bindCall(SqlCall call) {
-        if (call.getOperator() instanceof SqlUnresolvedFunction operator
-                && context.getExpander().findDefinition(operator.getNameAsId())
-                        instanceof Definition.SqlFunction function) {
+        if (context.getExpander().findFunction(call) instanceof Definition.SqlFunction function) {
             return bindSqlFunction(call, function);
         }
         return switch (call.getKind()) {
@@ -202,6 +201,21 @@ final class ExpressionBinder {
         for (Column parameter : function.parameters()) {
             fields.add(new NameScope.Field(
                     function.name(), parameter.name(), arguments.getConverted(fields.size(), parameter.type())));
+        }
+        JavaRoutine routine = function.routine();
+        if (routine != null) {
+            if (routine.isAggregate()) {
+                throw context.createUnsupportedError(
+                        call,
+                        "%s is an ordered aggregate; add OVER (PARTITION BY key ORDER BY time_column)"
+                                .formatted(function.name()));
+            }
+            return Call.ofLibraryFunction(
+                    ScalarFunction.JAVA_CALL,
+                    Stream.concat(
+                                    Stream.of(Literal.of(routine.computeId(), SqlType.BIGINT)),
+                                    fields.stream().map(NameScope.Field::expression))
+                            .toList());
         }
         ExpressionBinder bodyBinder = new ExpressionBinder(context, new NameScope(fields));
         bodyBinder.depth = depth;

@@ -6,6 +6,7 @@ import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.functions.aggregate.Aggregates;
+import io.bullpen.functions.user.JavaRoutine;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
@@ -19,6 +20,7 @@ import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.OverNode;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.sql.FrameCall;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -180,6 +182,11 @@ final class OverBinder {
     /** {@code registrar} adds an unnamed call to the plan, and returns its column. */
     private Expression bindFunction(
             AggregateSyntax syntax, String name, Frame frame, Function<OverCall, Expression> registrar) {
+        if (context.getExpander().findFunction(syntax.call()) instanceof Definition.SqlFunction function
+                && function.routine() != null
+                && function.routine().isAggregate()) {
+            return bindJavaAggregate(syntax, function.routine(), registrar, frame);
+        }
         return switch (name) {
             case "ROW_NUMBER" ->
                 countRows(
@@ -360,6 +367,26 @@ final class OverBinder {
         }
         return registrar.apply(new OverCall(
                 new AggregateCall("", AggregateFunction.EMA, value, SqlType.DOUBLE), ALL_PRECEDING_ROWS, alpha));
+    }
+
+    private Expression bindJavaAggregate(
+            AggregateSyntax syntax, JavaRoutine routine, Function<OverCall, Expression> registrar, Frame frame) {
+        Arguments arguments = syntax.bindArguments(binder)
+                .requireCount(routine.parameterTypes().size());
+        if (frame.preceding() != Frame.UNBOUNDED) {
+            throw context.createUnsupportedError(
+                    syntax.call(), "%s covers all preceding rows; remove the frame".formatted(routine.name()));
+        }
+        Expression second = arguments.hasValue(1)
+                ? syntax.applyFilter(arguments.getDouble(1), binder)
+                : Literal.of(0.0, SqlType.DOUBLE);
+        var call = new AggregateCall(
+                "",
+                AggregateFunction.JAVA_AGGREGATE,
+                syntax.applyFilter(arguments.getDouble(0), binder),
+                second,
+                SqlType.DOUBLE);
+        return registrar.apply(new OverCall(call, ALL_PRECEDING_ROWS, (double) routine.computeId()));
     }
 
     private Expression addTimeRank(AggregateFunction function, Function<OverCall, Expression> registrar) {

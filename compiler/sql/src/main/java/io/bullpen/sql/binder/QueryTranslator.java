@@ -132,15 +132,27 @@ public final class QueryTranslator {
         return new Definition.View(view.name(), owner, view.query().text(), columns, columnCounts);
     }
 
-    /** Validates a function, and derives its type. */
+    /** Validates a function, and derives its type. {@code jarCheck} gets the path of a JAR before it is read, and may throw. */
     public static Definition translateFunction(
-            Statement.CreateFunction function, String owner, Map<String, Definition> definitions) {
+            Statement.CreateFunction function,
+            String owner,
+            Map<String, Definition> definitions,
+            Consumer<String> jarCheck) {
         if (!isUndefinedFunction(function.name())) {
             throw new QueryException(
                     SqlState.DUPLICATE_OBJECT,
                     "\"%s\" already has a meaning in expressions; choose another name".formatted(function.name()));
         }
         SqlType declared = function.resultType();
+        if (function.javaBody() != null && declared != null) {
+            return new Definition.SqlFunction(
+                    function.name(),
+                    owner,
+                    function.body().text(),
+                    function.parameters(),
+                    declared,
+                    function.javaBody().loadRoutine(function.name(), function.parameters(), declared, jarCheck));
+        }
         Expression body = new QueryBinder(function.body(), definitions, null)
                 .bindExpression(
                         function.name(),
@@ -149,7 +161,7 @@ public final class QueryTranslator {
                                 ? Coercions.requireStorable(value)
                                 : Coercions.requireType(value, declared, "the result"));
         return new Definition.SqlFunction(
-                function.name(), owner, function.body().text(), function.parameters(), body.type());
+                function.name(), owner, function.body().text(), function.parameters(), body.type(), null);
     }
 
     /** Translates a scalar expression over the {@code columns} of {@code table}, and converts it to {@code type}. */

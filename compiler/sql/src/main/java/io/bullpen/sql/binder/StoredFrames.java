@@ -3,7 +3,6 @@ package io.bullpen.sql.binder;
 import io.bullpen.data.QueryException;
 import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateCall;
-import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.OverCall;
@@ -36,7 +35,7 @@ final class StoredFrames {
 
     Expression addCall(OverCall call, FrameCall.Order order, FrameCall.Bounds bounds, boolean reversed) {
         AggregateCall aggregate = call.aggregate();
-        double constant = aggregate.function() == AggregateFunction.EMA ? call.alpha() : aggregate.getConstant();
+        double constant = call.getConstant();
         return calls.computeIfAbsent(new FrameCall(aggregate, constant, order, bounds, reversed), _ -> {
                     boolean counts = aggregate.function().hasTrait(AggregateDefinition.Trait.COUNTING);
                     ColumnReference result = context.createColumn("frame", aggregate.type(), !counts);

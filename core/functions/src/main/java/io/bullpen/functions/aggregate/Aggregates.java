@@ -99,6 +99,12 @@ public final class Aggregates {
                     _ -> new NumericStates.ExponentialAverage(row -> Math.clamp(row.getSecondDouble(), 0, 1)),
                     NumericStates.ExponentialAverage::writeAverage);
 
+    /** Requires an unbounded frame, and gets the ID of its routine as the constant. A routine with one parameter ignores the second argument. */
+    public static final AggregateDefinition JAVA_AGGREGATE = defineAggregate()
+            .withParameters(DOUBLE, DOUBLE)
+            .withTraits(FALLIBLE)
+            .buildWithState(JavaState::new, JavaState::writeResult);
+
     public static final AggregateDefinition VAR_POP = defineStatistic("VAR_POP", "STDDEV_POP")
             .withTraits(FALLIBLE)
             .buildWithState(MOMENTS, (moments, target, row) -> moments.writeVariance(0, target, row));

@@ -39,6 +39,8 @@ public enum AggregateFunction {
     /** EMA with a smoothing factor in each row. */
     @Stored("VARIABLE_EMA")
     VARIABLE_EMA(Aggregates.VARIABLE_EMA),
+    @Stored("JAVA_AGGREGATE")
+    JAVA_AGGREGATE(Aggregates.JAVA_AGGREGATE),
     /** FIRST_VALUE with IGNORE NULLS, in a frame. */
     @Stored("FIRST_NON_NULL")
     FIRST_NON_NULL(Aggregates.FIRST_NON_NULL),

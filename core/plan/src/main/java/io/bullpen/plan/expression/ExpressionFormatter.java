@@ -1,5 +1,6 @@
 package io.bullpen.plan.expression;
 
+import io.bullpen.functions.user.JavaCode;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -54,6 +55,9 @@ record ExpressionFormatter(Function<ColumnReference, String> columnLabels) {
             case CAST, TRY_CAST -> call.function() + "(" + operands.getFirst() + " AS " + call.type() + ")";
             case IS_NULL -> operands.getFirst() + " IS NULL";
             case IN -> operands.getFirst() + " IN (" + String.join(", ", operands.subList(1, operands.size())) + ")";
+            case JAVA_CALL ->
+                JavaCode.getRoutine(Long.parseLong(operands.getFirst())).name() + "("
+                        + String.join(", ", operands.subList(1, operands.size())) + ")";
             case CASE -> formatCase(operands);
             default ->
                 infix == null

@@ -3,6 +3,7 @@ package io.bullpen.plan.expression;
 import io.bullpen.data.Stored;
 import io.bullpen.functions.BitFunctions;
 import io.bullpen.functions.FunctionDefinition;
+import io.bullpen.functions.JavaKernel;
 import io.bullpen.functions.MathFunctions;
 import io.bullpen.functions.RegexFunctions;
 import io.bullpen.functions.SketchFunctions;
@@ -132,6 +133,8 @@ public enum ScalarFunction {
     REGISTER_RANK(SketchFunctions.REGISTER_RANK),
     @Stored("ROUND_SIGNIFICAND")
     ROUND_SIGNIFICAND(SketchFunctions.ROUND_SIGNIFICAND),
+    @Stored("JAVA_CALL")
+    JAVA_CALL(JavaKernel.JAVA_CALL),
     @Stored("LIKE")
     LIKE(StringFunctions.LIKE),
     @Stored("CONCAT")

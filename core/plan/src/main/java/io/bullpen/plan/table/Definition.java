@@ -3,11 +3,13 @@ package io.bullpen.plan.table;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Stored;
+import io.bullpen.functions.user.JavaRoutine;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Named SQL text, which the binder expands wherever a query uses the name. A plan has no trace of it. */
 public sealed interface Definition {
@@ -54,14 +56,17 @@ public sealed interface Definition {
         }
     }
 
-    /** A scalar expression over {@code parameters}. */
+    /** A scalar expression over {@code parameters}, or else a Java {@code routine}, of which {@code sql} is the clause. */
     @Stored("SqlFunction")
     record SqlFunction(
             @Stored("name") String name,
             @Stored("owner") String owner,
             @Stored("sql") String sql,
             @Stored("parameters") List<Column> parameters,
-            @Stored("resultType") SqlType resultType)
+            @Stored("resultType") SqlType resultType,
+
+            @Stored(value = "routine", defaultJson = "null") @Nullable
+            JavaRoutine routine)
             implements Definition {
         public String formatParameters(Function<SqlType, String> typeFormatter) {
             return parameters.stream()

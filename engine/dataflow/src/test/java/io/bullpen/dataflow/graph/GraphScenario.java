@@ -5,6 +5,7 @@ import io.bullpen.data.Column;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.Vector;
+import io.bullpen.fixtures.SampleJar;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PhysicalPlan;
@@ -227,7 +228,7 @@ final class GraphScenario {
 
     /** A query may start late, and may be dropped and created again, at once or later. */
     private void drawLifetimes(String name, SqlText text) {
-        LogicalPlan plan = QueryTranslator.translateQuery(text, workload.listTables());
+        LogicalPlan plan = QueryTranslator.translateQuery(text, workload.listTables(), SampleJar.DEFINITIONS);
         long startNanos = random.nextInt(3) == 0 ? drawChangeAfter(Long.MIN_VALUE) : Long.MIN_VALUE;
         while (startNanos < getEndNanos()) {
             long endNanos = random.nextInt(3) == 0 ? drawChangeAfter(startNanos) : getEndNanos();

@@ -48,12 +48,14 @@ public record DefinitionChanges(ChangeContext context, SessionUser actor) {
                         CatalogLookup.listTables(catalog),
                         definitions,
                         new ReadAccess(catalog, actor)::checkRead);
-            case Statement.CreateFunction function -> QueryTranslator.translateFunction(function, owner, definitions);
+            case Statement.CreateFunction function ->
+                QueryTranslator.translateFunction(
+                        function, owner, definitions, actor.createJarCheck(catalog, context.log()));
         };
         if (existing.isPresent()) {
             Dependents.checkReplacement(context, definition);
         }
-        List<CatalogChange> changes = List.of(new CatalogChange.PutDefinition(definition));
+        List<CatalogChange> changes = JarChanges.completeChange(catalog, new CatalogChange.PutDefinition(definition));
         checkCapacity(catalog.apply(changes).definitions().values());
         return context.withHistory(
                         existing.isPresent() ? Action.REPLACE : Action.CREATE,
@@ -73,7 +75,8 @@ public record DefinitionChanges(ChangeContext context, SessionUser actor) {
         checkOwner(CatalogLookup.requireDefinition(catalog, statement.kind(), statement.name()));
         Dependents.checkDrop(context, statement.name());
         return context.withHistory(Action.DROP, statement.kind(), statement.name(), "")
-                .recordChanges(List.of(new CatalogChange.RemoveDefinition(statement.name())));
+                .recordChanges(
+                        JarChanges.completeChange(catalog, new CatalogChange.RemoveDefinition(statement.name())));
     }
 
     private void checkOwner(Definition definition) {

@@ -39,6 +39,11 @@ public final class Dependents {
             if (!(definition instanceof Definition.SqlFunction function)) {
                 return QueryTranslator.translateDefinition(definition.name(), tables, definitions);
             }
+            if (function.routine() != null) {
+                // It uses no other definition.
+                return QueryTranslator.translateSelect(SqlText.of("SELECT 1"), tables, definitions, Instant.EPOCH)
+                        .plan();
+            }
             String sql = "SELECT %s(%s)"
                     .formatted(
                             SqlScript.quoteIdentifier(function.name()),

@@ -4,11 +4,13 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.UserEntry;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
+import io.bullpen.environment.log.LogService;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.security.Credentials;
 import io.bullpen.sql.Statement;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * The user of a session. Each check takes the current catalog, so a changed role applies to open sessions.
@@ -61,6 +63,14 @@ public record SessionUser(String name, boolean authenticated, Set<String> verifi
 
     public void checkTablePrivilege(Catalog catalog) {
         checkAdministrator(catalog, "change tables, their rows and their watermarks");
+    }
+
+    /** Returns a check of the path of a JAR, whose code would run with the rights of every node. */
+    public Consumer<String> createJarCheck(Catalog catalog, LogService log) {
+        return path -> {
+            checkAdministrator(catalog, "create a Java function");
+            log.checkFileAccess(path);
+        };
     }
 
     /** Passes if {@code query} does not exist. */

@@ -89,7 +89,7 @@ public final class Project {
     }
 
     public Map<String, LogicalPlan> translateQueries(Collection<Table> knownTables) {
-        return new ProjectBinder(definitions, knownTables, Map.of(), _ -> {}).getPlans();
+        return new ProjectBinder(definitions, knownTables, Map.of(), _ -> {}, _ -> {}).getPlans();
     }
 
     /** Returns the rows of each reference table for which the files have any INSERT or {@code \copy}. */

@@ -23,6 +23,7 @@ final class ProjectBinder {
     private final Collection<Table> tables;
     private final Map<String, Definition> definitions;
     private final Consumer<String> relationCheck;
+    private final Consumer<String> jarCheck;
     private final Map<String, LogicalPlan> plans = new LinkedHashMap<>();
 
     /** {@code others} are the definitions that the declarations can use besides each other. */
@@ -30,7 +31,9 @@ final class ProjectBinder {
             Map<String, Declaration> declarations,
             Collection<Table> tables,
             Map<String, Definition> others,
-            Consumer<String> relationCheck) {
+            Consumer<String> relationCheck,
+            Consumer<String> jarCheck) {
+        this.jarCheck = jarCheck;
         this.relationCheck = relationCheck;
         this.tables = tables;
         definitions = new LinkedHashMap<>(others);
@@ -63,7 +66,8 @@ final class ProjectBinder {
         return switch (statement) {
             case Statement.CreateView view ->
                 QueryTranslator.translateView(view, "", tables, definitions, relationCheck);
-            case Statement.CreateFunction function -> QueryTranslator.translateFunction(function, "", definitions);
+            case Statement.CreateFunction function ->
+                QueryTranslator.translateFunction(function, "", definitions, jarCheck);
             case Statement.CreateQuery query -> {
                 LogicalPlan plan = QueryTranslator.translateQuery(query.query(), tables, definitions, relationCheck);
                 plans.put(query.name(), plan);

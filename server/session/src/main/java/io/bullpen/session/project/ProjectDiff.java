@@ -35,6 +35,7 @@ public final class ProjectDiff {
     private final Project project;
     private final ClusterStatus status;
     private final SessionUser user;
+    private final Consumer<String> jarCheck;
     private final boolean prune;
     private final Map<String, ReferenceVersion> declaredRows;
     /** The objects that the files lack and the user may drop. */
@@ -48,7 +49,9 @@ public final class ProjectDiff {
             Catalog catalog,
             ClusterStatus status,
             SessionUser user,
+            Consumer<String> jarCheck,
             Consumer<String> notices) {
+        this.jarCheck = jarCheck;
         this.status = status;
         project = new Project(
                 statement.files().keySet().stream().filter(Project::isSqlFile).toList(),
@@ -181,11 +184,16 @@ public final class ProjectDiff {
                 .filter(table -> !managedNames.contains(table.name()))
                 .toList();
         ReadAccess access = new ReadAccess(catalog, user);
-        ProjectBinder binder = new ProjectBinder(project.getDefinitions(), tables, others, name -> {
-            if (!project.getDefinitions().containsKey(name)) {
-                access.checkRead(name);
-            }
-        });
+        ProjectBinder binder = new ProjectBinder(
+                project.getDefinitions(),
+                tables,
+                others,
+                name -> {
+                    if (!project.getDefinitions().containsKey(name)) {
+                        access.checkRead(name);
+                    }
+                },
+                jarCheck);
         List<Change> changes = new ArrayList<>();
         for (Definition definition : binder.listDefinitions()) {
             Declaration declaration = project.getDefinitions().get(definition.name());
@@ -216,7 +224,7 @@ public final class ProjectDiff {
                         Change.Action.REPLACE,
                         statement.getKind(),
                         declared.name(),
-                        hasSameSql ? "columns or types" : "SQL",
+                        hasSameSql ? "columns, types or JAR" : "SQL",
                         operation,
                         declaration));
     }
@@ -224,7 +232,8 @@ public final class ProjectDiff {
     private static List<?> getSignature(Definition definition) {
         return switch (definition) {
             case Definition.View view -> List.of(view.columns(), view.columnCounts());
-            case Definition.SqlFunction function -> List.of(function.parameters(), function.resultType());
+            case Definition.SqlFunction function ->
+                List.of(function.parameters(), function.resultType(), Optional.ofNullable(function.routine()));
         };
     }
 

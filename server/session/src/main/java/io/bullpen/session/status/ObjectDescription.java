@@ -186,6 +186,9 @@ public final class ObjectDescription {
                         .forEach(parameter -> rows.add(new Row(
                                 "parameter", parameter.name(), parameter.type().toString())));
                 addProperty("returns", function.resultType());
+                if (function.routine() != null) {
+                    addProperty("JAR SHA-256", function.routine().jarHash());
+                }
             }
         }
         addProperty("owner", definition.owner());

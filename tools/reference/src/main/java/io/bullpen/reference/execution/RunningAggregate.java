@@ -1,5 +1,7 @@
 package io.bullpen.reference.execution;
 
+import io.bullpen.functions.user.JavaCode;
+import io.bullpen.functions.user.JavaMethod;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.reference.expression.BoxedValues;
@@ -28,7 +30,7 @@ interface RunningAggregate {
         void removeValue(Object value);
     }
 
-    /** Creates the aggregate of a window or an unbounded frame. {@code alpha} is the smoothing factor of EMA. */
+    /** Creates the aggregate of a window or an unbounded frame. {@code alpha} is that of {@code OverCall}. */
     static RunningAggregate createGrowing(AggregateCall call, double alpha) {
         return switch (call.function()) {
             case MIN -> new Reduction((least, value) -> BoxedValues.compareValues(value, least) < 0 ? value : least);
@@ -45,6 +47,7 @@ interface RunningAggregate {
                         ? ExactNumbers.checkDouble(alpha * (Double) value + (1 - alpha) * average)
                         : previous);
             case VARIABLE_EMA -> new Reduction(RunningAggregate::smoothPair, RunningAggregate::getFirstArgument);
+            case JAVA_AGGREGATE -> new JavaAggregate(JavaCode.resolveMethod((long) alpha));
             default -> createRemovable(call);
         };
     }
@@ -58,7 +61,16 @@ interface RunningAggregate {
             case ARG_MIN, ARG_MAX -> new Multiset(call, createOrder(call));
             case FIRST_NON_NULL -> new ValueQueue(new ArrayDeque<>(), Deque::peekFirst);
             case LAST_NON_NULL -> new ValueQueue(new ArrayDeque<>(), Deque::peekLast);
-            case FIRST_VALUE, LAST_VALUE, LAG, LAG_NON_NULL, EMA, VARIABLE_EMA, RANK, DENSE_RANK, AVG_OF_SUMS ->
+            case FIRST_VALUE,
+                    LAST_VALUE,
+                    LAG,
+                    LAG_NON_NULL,
+                    EMA,
+                    VARIABLE_EMA,
+                    JAVA_AGGREGATE,
+                    RANK,
+                    DENSE_RANK,
+                    AVG_OF_SUMS ->
                 throw new IllegalArgumentException(call.function() + " does not support the removal of values");
         };
     }
@@ -105,6 +117,28 @@ interface RunningAggregate {
         @Override
         public @Nullable Object computeResult() {
             return result == null ? null : finisher.apply(result);
+        }
+    }
+
+    /** Passes each pair of arguments to the method of an administrator. */
+    final class JavaAggregate implements RunningAggregate {
+        private final JavaMethod method;
+        private final double[] state;
+        private @Nullable Object result;
+
+        JavaAggregate(JavaMethod method) {
+            this.method = method;
+            state = method.createState();
+        }
+
+        @Override
+        public void addValue(Object pair) {
+            result = method.computeResult(state, ((List<?>) pair).toArray());
+        }
+
+        @Override
+        public @Nullable Object computeResult() {
+            return result;
         }
     }
 

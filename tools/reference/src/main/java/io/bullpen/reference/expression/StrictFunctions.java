@@ -3,6 +3,7 @@ package io.bullpen.reference.expression;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
+import io.bullpen.functions.user.JavaCode;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
@@ -77,6 +78,9 @@ final class StrictFunctions {
             case ERF -> defineApproximate(Erf::erf);
             case ERFC -> defineApproximate(Erf::erfc);
             case REGISTER_RANK -> values -> SketchValues.computeRegisterRank(values[0]);
+            case JAVA_CALL ->
+                values -> JavaCode.resolveMethod((Long) values[0])
+                        .computeResult(new double[0], Arrays.copyOfRange(values, 1, values.length));
             case ROUND_SIGNIFICAND -> defineApproximate(SketchValues::roundSignificand);
             case BITAND -> values -> (Long) values[0] & (Long) values[1];
             case BITOR -> values -> (Long) values[0] | (Long) values[1];

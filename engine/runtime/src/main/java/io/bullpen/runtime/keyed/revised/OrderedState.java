@@ -51,8 +51,15 @@ final class OrderedState implements RevisedState {
                             inputs);
                 case FIRST_VALUE, LAST_VALUE -> new Layout(eventOrder, inputs);
                 case COUNT, SUM, AVG, AVG_OF_SUMS, VAR_POP, VAR_SAMP, COVAR_POP, COVAR_SAMP, CORR, REGR_SLOPE -> null;
-                case LAG, LAG_NON_NULL, EMA, VARIABLE_EMA, FIRST_NON_NULL, LAST_NON_NULL, RANK, DENSE_RANK ->
-                    throw new IllegalArgumentException(call.function() + " applies only to frames");
+                case LAG,
+                        LAG_NON_NULL,
+                        EMA,
+                        VARIABLE_EMA,
+                        JAVA_AGGREGATE,
+                        FIRST_NON_NULL,
+                        LAST_NON_NULL,
+                        RANK,
+                        DENSE_RANK -> throw new IllegalArgumentException(call.function() + " applies only to frames");
             };
         }
     }

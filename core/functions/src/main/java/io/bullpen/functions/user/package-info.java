@@ -1,0 +1,2 @@
+/** Loads and calls the Java functions that an administrator has added. */
+package io.bullpen.functions.user;
