@@ -9,10 +9,11 @@ import io.bullpen.data.Vector;
 
 /**
  * Writes the values of one column, in chunks of selected rows. A {@link RecordLoop} calls the {@code put} method of the
- * column's type, which returns the index after the field and may change the 8 bytes from there.
+ * column's type, which returns the index after the field and may change the 8 bytes from there, or 32 after a string.
  *
  * <p>The strings of a chunk are first <em>packed</em> in a loop of their own, in which the cache misses of the dictionary
- * overlap. A packed string has its encoding in the low 7 bytes of a word, and the encoding's length in the high byte.
+ * overlap. A packed string has its encoding in the low 7 bytes of a word, and the encoding's length in the high byte. A longer one is
+ * <em>staged</em>: it is encoded once per run of equal rows, and its word is the complement of its offset and its length.
  */
 public abstract class FieldWriter {
     /** Measured faster than 256; see journal/record-path-speed.md. */
@@ -21,6 +22,9 @@ public abstract class FieldWriter {
     protected static final long NOT_PACKED = -1;
 
     private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
+    private static final int MAX_STAGED_LENGTH = 64;
+    /** The strings of a smaller dictionary are in the cache. */
+    private static final int MIN_PREFETCHED_SIZE = 1 << 10;
 
     protected final SqlType type;
     final boolean hasPrefix;
@@ -29,8 +33,11 @@ public abstract class FieldWriter {
 
     private final ByteConstant nullField;
     private final long[] packedStrings;
+    private final ByteWriter stagedStrings = new ByteWriter(0);
     private int[] rows = {};
     private boolean plain;
+    /** Keeps the JIT compiler from removing the loads of {@link #prefetchStrings}. */
+    int prefetchedBits;
 
     protected FieldWriter(SqlType type, String nullField, boolean hasPrefix) {
         this.hasPrefix = hasPrefix;
@@ -70,8 +77,8 @@ public abstract class FieldWriter {
     /** Writes the string of the row {@code rows[selectionIndex]}. */
     public final int putString(byte[] target, int index, int selectionIndex) {
         long packed = packedStrings[selectionIndex & (CHUNK_ROWS - 1)];
-        if (packed == NOT_PACKED) {
-            return putEntry(target, index, column.getDictionary(), (int) words[rows[selectionIndex]]);
+        if (packed < 0) {
+            return putLongString(target, index, selectionIndex, ~packed);
         }
         ByteWriter.putLong(target, index, packed);
         return index + (int) (packed >>> LENGTH_SHIFT);
@@ -94,15 +101,16 @@ public abstract class FieldWriter {
         words = batch.getWords();
         plain = batch.isPlain();
         rows = selectedRows;
-        int maxLength = packedStrings.length > 0 ? packStrings(words, rows, first, end) : 0;
-        return nullField.getLength() + getMaxValueBytes() + getMaxExpansion() * maxLength;
+        int maxBytes = nullField.getLength() + getMaxValueBytes();
+        return packedStrings.length == 0
+                ? maxBytes
+                : maxBytes + getMaxExpansion() * packStrings(words, rows, first, end) + ByteWriter.COPY_PADDING_BYTES;
     }
 
     /** Copies the bytes of a string, and returns the index after them. */
     protected static int copyEntry(byte[] target, int index, StringDictionary dictionary, int code) {
-        int length = dictionary.getLength(code);
-        System.arraycopy(dictionary.getBytes(), dictionary.getOffset(code), target, index, length);
-        return index + length;
+        return ByteWriter.copyPadded(
+                dictionary.getBytes(), dictionary.getOffset(code), target, index, dictionary.getLength(code));
     }
 
     /** Packs the encoding in the low {@code length} bytes of {@code bytes}, if there is room for it. */
@@ -113,6 +121,10 @@ public abstract class FieldWriter {
     /** Returns the length of the longest string. Rows are often in key order, so a repeated string is packed once. */
     private int packStrings(long[] codes, int[] selectedRows, int first, int end) {
         StringDictionary dictionary = column.getDictionary();
+        if (dictionary.size() >= MIN_PREFETCHED_SIZE && dictionary.getMaxLength() >= Long.BYTES && plain) {
+            prefetchStrings(dictionary, codes, selectedRows, first, end);
+        }
+        stagedStrings.setLength(0);
         int maxLength = 0;
         long code = -1;
         long packed = NOT_PACKED;
@@ -121,12 +133,46 @@ public abstract class FieldWriter {
             if (codes[row] != code && isWord(row)) {
                 code = codes[row];
                 int length = dictionary.getLength((int) code);
-                packed =
-                        packString(ByteReader.getLong(dictionary.getBytes(), dictionary.getOffset((int) code)), length);
+                packed = length < Long.BYTES
+                        ? packString(
+                                ByteReader.getLong(dictionary.getBytes(), dictionary.getOffset((int) code)), length)
+                        : NOT_PACKED;
+                if (packed == NOT_PACKED && length <= MAX_STAGED_LENGTH) {
+                    packed = stageString(dictionary, (int) code, length);
+                }
                 maxLength = Math.max(maxLength, length);
             }
             packedStrings[i - first] = packed;
         }
         return maxLength;
+    }
+
+    /** The loop has no branch, so its cache misses overlap. */
+    private void prefetchStrings(StringDictionary dictionary, long[] codes, int[] selectedRows, int first, int end) {
+        int[] offsets = dictionary.getOffsets();
+        byte[] bytes = dictionary.getBytes();
+        int bits = 0;
+        for (int i = first; i < end; i++) {
+            int code = (int) codes[selectedRows[i]];
+            bits += bytes[offsets[code]] + bytes[offsets[code + 1]];
+        }
+        prefetchedBits = bits;
+    }
+
+    private long stageString(StringDictionary dictionary, int code, int length) {
+        int start = stagedStrings.getLength();
+        byte[] bytes =
+                stagedStrings.reserve(getMaxValueBytes() + getMaxExpansion() * length + ByteWriter.COPY_PADDING_BYTES);
+        int end = putEntry(bytes, start, dictionary, code);
+        stagedStrings.setLength(end);
+        return ~(((long) start << Integer.SIZE) | (end - start));
+    }
+
+    /** {@code staged} has the offset and the length of the encoding, or is 0 if that was not staged. */
+    private int putLongString(byte[] target, int index, int selectionIndex, long staged) {
+        return staged == 0
+                ? putEntry(target, index, column.getDictionary(), (int) words[rows[selectionIndex]])
+                : ByteWriter.copyPadded(
+                        stagedStrings.getArray(), (int) (staged >>> Integer.SIZE), target, index, (int) staged);
     }
 }

@@ -135,6 +135,20 @@ public final class StringDictionary {
         prefetchedBits = bits;
     }
 
+    /**
+     * Writes the hashes of {@code codes} in [start, end) to the start of {@code target}, and loads their bytes into the cache. A negative
+     * code stands for 0.
+     */
+    public void readHashes(long[] codes, int start, int end, long[] target) {
+        long bits = 0;
+        for (int i = start; i < end; i++) {
+            int code = Math.max(0, (int) codes[i]);
+            target[i - start] = getHash(code);
+            bits += getBytes()[offsets[code]];
+        }
+        prefetchedBits = bits;
+    }
+
     /** Returns the code of the given bytes, or -1 if they are absent. */
     public int findCode(byte[] source, int offset, int length) {
         return findCode(source, offset, length, Hashing.hashBytes(source, offset, length));

@@ -41,8 +41,8 @@ final class ChannelSorter {
         frameReader = new FrameReader(columns, stringReceivers);
     }
 
-    void addStrings(int columnIndex, ColumnStrings strings) {
-        stringReceivers.computeIfAbsent(columnIndex, _ -> new StringReceiver(columnIndex, strings));
+    void addStrings(int columnIndex, ColumnStrings strings, boolean routingKey) {
+        stringReceivers.computeIfAbsent(columnIndex, _ -> new StringReceiver(columnIndex, strings, routingKey));
     }
 
     /** Adds a column to the sorted rows, and returns its index. */

@@ -15,6 +15,9 @@ final class ColumnStrings {
     /** Strings that never repeat are shared for one row in about this many. */
     private static final int SUSPENSION_FACTOR = 16;
 
+    /** The arrays by the codes of a smaller dictionary stay in the cache. */
+    private static final long LARGE_BYTES = 1 << 20;
+
     private final long maxBytes;
     private @Nullable SharedDictionary current;
 
@@ -29,7 +32,7 @@ final class ColumnStrings {
     synchronized @Nullable SharedDictionary acquireDictionary(int newRowCount) {
         if (current != null) {
             StringDictionary strings = current.getSnapshot();
-            if (strings.isFull() || strings.exceeds(maxBytes)) {
+            if (isFull(strings)) {
                 rowCount = rowCount < (long) MIN_ROWS_PER_STRING * strings.size() ? -SUSPENSION_FACTOR * rowCount : 0;
                 current = null;
             }
@@ -40,6 +43,14 @@ final class ColumnStrings {
         }
         rowCount += newRowCount;
         return current;
+    }
+
+    boolean isLarge(StringDictionary strings) {
+        return strings.exceeds(Math.min(LARGE_BYTES, maxBytes / 4));
+    }
+
+    boolean isFull(StringDictionary strings) {
+        return strings.isFull() || strings.exceeds(maxBytes);
     }
 
     synchronized long getRetainedBytes() {

@@ -6,14 +6,11 @@ import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
 import java.util.List;
 
-/** Emits the rows of a step in tiles. A tile has either only rows of split keys or none. */
+/**
+ * Emits the rows of a step in tiles. A tile has either only rows of split keys or none. Tiles are as long as a batch may be, because
+ * each visits every operator, whose objects have left the cache since the previous one.
+ */
 final class ExchangeReceiver {
-    /** All operators read the columns of a tile and what is derived from them, so those should fit the L2 cache. But each tile also visits every operator. */
-    private static final int MAX_TILE_ROWS = 8192;
-
-    /** An operator passes over the state of a tile's keys many times, so that state should fit the L2 cache and the TLB. */
-    private static final int MAX_MEAN_TILE_KEYS = 2048;
-
     private final ChannelReader reader;
     private final int orderIndex;
     private final BatchConsumer downstream;
@@ -59,9 +56,7 @@ final class ExchangeReceiver {
 
     private void emitSection(SortedRows rows, Section section) {
         int rowCount = section.end() - section.start();
-        int tileCount = Math.max(
-                Math.ceilDiv(section.keyCount(), MAX_MEAN_TILE_KEYS),
-                Math.ceilDiv(rowCount, Math.min(MAX_TILE_ROWS, downstream.getMaxRowCount())));
+        int tileCount = Math.ceilDiv(rowCount, downstream.getMaxRowCount());
         for (int start = section.start(); start < section.end(); start += tileRowCount) {
             tileRowCount = Math.min(Math.ceilDiv(rowCount, tileCount), section.end() - start);
             reader.selectTile(rows, start, tileRowCount);

@@ -134,11 +134,10 @@ final class KeyGrouper {
     /** Divides {@code [start, end)} among the keys, and returns the sections of the frequent and the rare ones. */
     private List<Section> assignOffsets(int start, int end) {
         int rareStart = start;
-        int frequentKeyCount = 0;
+
         for (int i = 0; i < presentKeyCount; i++) {
             int count = offsets[presentKeyIds[i]];
             rareStart += count >= MIN_FREQUENT_KEY_ROWS ? count : 0;
-            frequentKeyCount += count >= MIN_FREQUENT_KEY_ROWS ? 1 : 0;
         }
         int frequentOffset = start;
         int rareOffset = rareStart;
@@ -153,9 +152,7 @@ final class KeyGrouper {
             }
         }
         return Math.min(rareStart - start, end - rareStart) < MIN_SECTION_ROWS
-                ? List.of(new Section(start, end, presentKeyCount))
-                : List.of(
-                        new Section(start, rareStart, frequentKeyCount),
-                        new Section(rareStart, end, presentKeyCount - frequentKeyCount));
+                ? List.of(new Section(start, end))
+                : List.of(new Section(start, rareStart), new Section(rareStart, end));
     }
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowChannel implements StageChannel {
     private final ExchangeSender sender;
     private final RowRouter router;
+    private final List<Expression> routingKeys;
     private final ChannelColumns columns = new ChannelColumns();
     private final ChannelSorter sorter;
     private final SequencedMap<Expression, Integer> indexesByColumn = new LinkedHashMap<>();
@@ -30,6 +31,7 @@ public final class RowChannel implements StageChannel {
         this.sender = sender;
         sorter = new ChannelSorter(columns, this::bindColumn, sender.getResources());
         int shardCount = sender.getShardCount();
+        routingKeys = routing == null || shardCount == 1 ? List.of() : routing.keys();
         router = new RowRouter(
                 routing == null || shardCount == 1
                         ? new Routing.ToSingle(KeyGroups.getFirst(shardIndex, shardCount))
@@ -99,7 +101,7 @@ public final class RowChannel implements StageChannel {
         indexesByColumn.putIfAbsent(column, index);
         columns.addColumn(index, column.type());
         if (columns.hasStrings(index)) {
-            sorter.addStrings(index, sender.getStrings(column));
+            sorter.addStrings(index, sender.getStrings(column), routingKeys.equals(List.of(column)));
         }
         return index;
     }

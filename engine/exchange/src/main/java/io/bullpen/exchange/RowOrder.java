@@ -79,7 +79,7 @@ final class RowOrder {
             return List.of();
         }
         if (merge == null) {
-            return List.of(new Section(start, end, 1));
+            return List.of(new Section(start, end));
         }
         List<Section> sections = merge.grouper.groupRows(merge.timeSorter.getOrder(), start, end);
         merge.timeSorter.resolveTies(merge.grouper.getOrder(), start, end, merge.grouper.getKeyIds());

@@ -26,12 +26,21 @@ final class SharedDictionary {
     long internCodes(StringDictionary source, long[] codes, int count) {
         StringDictionary known = snapshot;
         IntArrayList missingIndexes = new IntArrayList();
-        for (int index = 0; index < count; index++) {
-            int code = codes[index] == NO_STRING ? 0 : known.findCode(source, (int) codes[index]);
-            if (code < 0) {
-                missingIndexes.add(index);
-            } else {
-                codes[index] = code;
+        long[] hashes = new long[Math.min(count, LOOKUP_GROUP_SIZE)];
+        int[] scratch = new int[2 * hashes.length];
+        for (int first = 0; first < count; first += LOOKUP_GROUP_SIZE) {
+            int end = Math.min(count, first + LOOKUP_GROUP_SIZE);
+            if (known.size() >= MIN_PREFETCHED_SIZE && source.size() > 0) {
+                source.readHashes(codes, first, end, hashes);
+                known.prefetchEntries(hashes, end - first, scratch);
+            }
+            for (int index = first; index < end; index++) {
+                int code = codes[index] == NO_STRING ? 0 : known.findCode(source, (int) codes[index]);
+                if (code < 0) {
+                    missingIndexes.add(index);
+                } else {
+                    codes[index] = code;
+                }
             }
         }
         return missingIndexes.isEmpty() ? 0 : addStrings(source, codes, missingIndexes);

@@ -1,29 +1,18 @@
 package io.bullpen.exchange;
 
-import io.bullpen.data.Prefetcher;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.Vector;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Gives the strings of a column codes that receivers on other threads can read: those of the task's dictionary while it has one. */
 final class StringSender {
-    private static final int UNKNOWN = -1;
 
     /** The bytes of such short strings are not worth a cache miss per row to count. */
     private static final int MAX_ESTIMATED_LENGTH = 32;
 
     private final ColumnStrings column;
     private final Vector sharedCodes = new Vector(SqlType.VARCHAR);
-    private @Nullable StringDictionary source;
-    private @Nullable SharedDictionary target;
-
-    /** The code in {@code target} plus 1, or 0 if that is not known, at the index of the code in {@code source} plus 1. */
-    private int[] codeMap = {};
+    private final CodeMap codeMap = new CodeMap();
 
     /**
      * A column of a batch. The code of a marked row is 0.
@@ -37,18 +26,14 @@ final class StringSender {
     }
 
     long getRetainedBytes() {
-        return (long) codeMap.length * Integer.BYTES + sharedCodes.getArrayBytes();
+        return codeMap.getRetainedBytes() + sharedCodes.getArrayBytes();
     }
 
     /** The codes of the result are valid until the next call. */
     PreparedRows prepareRows(Vector rows, int rowCount, boolean sharesStrings) {
         StringDictionary dictionary = rows.getDictionary();
         SharedDictionary shared = sharesStrings ? column.acquireDictionary(rowCount) : null;
-        if (!dictionary.equals(source) || !Objects.equals(shared, target)) {
-            source = dictionary;
-            target = shared;
-            codeMap = new int[] {1};
-        }
+        codeMap.useDictionaries(dictionary, shared);
         long[] sourceCodes = rows.getWords();
         sharedCodes.reset(rowCount);
         long[] codes = sharedCodes.getWords();
@@ -61,9 +46,7 @@ final class StringSender {
             long byteCount = copyCodes(dictionary, sourceCodes, rowCount, codes);
             return new PreparedRows(sharedCodes, new BlockStrings(dictionary.createSnapshot(), null), byteCount);
         }
-        codeMap = IntArrays.grow(codeMap, dictionary.size() + 1);
-        Prefetcher.prefetchTable(codeMap, dictionary.size(), rowCount);
-        long byteCount = tryMapCodes(sourceCodes, rowCount, codes) ? 0 : addCodes(dictionary, shared, rowCount, codes);
+        long byteCount = codeMap.mapCodes(dictionary, sourceCodes, rowCount, codes);
         return new PreparedRows(sharedCodes, BlockStrings.of(shared), byteCount);
     }
 
@@ -86,36 +69,6 @@ final class StringSender {
             byteCount +=
                     sourceCodes[row] == SharedDictionary.NO_STRING ? 0 : dictionary.getLength((int) sourceCodes[row]);
             codes[row] = Math.max(0, sourceCodes[row]);
-        }
-        return byteCount;
-    }
-
-    /** Returns false if a string is not in {@code codeMap}. Its row then gets the complement of its source code. */
-    private boolean tryMapCodes(long[] sourceCodes, int rowCount, long[] codes) {
-        int[] map = codeMap;
-        int allBits = 0;
-        for (int row = 0; row < rowCount; row++) {
-            int sourceCode = (int) sourceCodes[row];
-            int code = map[sourceCode + 1] - 1;
-            codes[row] = code ^ (sourceCode & (code >> 31));
-            allBits |= code;
-        }
-        return allBits != UNKNOWN;
-    }
-
-    private long addCodes(StringDictionary dictionary, SharedDictionary shared, int rowCount, long[] codes) {
-        IntArrayList rows = new IntArrayList();
-        for (int row = 0; row < rowCount; row++) {
-            if (codes[row] < 0) {
-                rows.add(row);
-            }
-        }
-        long[] newCodes = new long[rows.size()];
-        Arrays.setAll(newCodes, i -> ~codes[rows.getInt(i)]);
-        long byteCount = shared.internCodes(dictionary, newCodes, newCodes.length);
-        for (int i = 0; i < newCodes.length; i++) {
-            codeMap[(int) ~codes[rows.getInt(i)] + 1] = (int) newCodes[i] + 1;
-            codes[rows.getInt(i)] = newCodes[i];
         }
         return byteCount;
     }

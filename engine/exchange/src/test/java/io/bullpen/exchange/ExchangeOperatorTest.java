@@ -274,6 +274,36 @@ class ExchangeOperatorTest {
         }
     }
 
+    @Test
+    void givesEachShardADictionaryOfItsOwnRoutingKeys() {
+        Random random = new Random(1);
+        var harness = new ExchangeHarness(new Exchange(BY_NAME, null), List.of(NAME), 4);
+        List<StringDictionary> dictionaries = new ArrayList<>();
+        for (int step = 0; step < 12; step++) {
+            List<List<Object>> expected = new ArrayList<>();
+            for (int sender = 0; sender < 4; sender++) {
+                List<List<Object>> rows = Stream.generate(
+                                () -> createRow(random.nextInt(9) == 0 ? null : "n" + random.nextInt(40_000)))
+                        .limit(1500)
+                        .toList();
+                harness.sendBatch(sender, rows);
+                expected.addAll(rows);
+            }
+
+            assertThat(harness.finishStep().stream()
+                            .flatMap(List::stream)
+                            .map(Object::toString)
+                            .sorted()
+                            .toList())
+                    .isEqualTo(expected.stream().map(Object::toString).sorted().toList());
+            dictionaries.add(harness.getOutputDictionary(0, NAME));
+        }
+
+        // The dictionary of the task has become full meanwhile.
+        assertThat(dictionaries.getLast()).isSameAs(dictionaries.get(3));
+        assertThat(dictionaries.getLast().size()).isLessThan(10_000);
+    }
+
     private static Map<Object, List<List<Object>>> groupByKey(Stream<List<Object>> rows) {
         return rows.collect(Collectors.groupingBy(row -> List.of(row.getFirst(), row.getLast())));
     }

@@ -14,4 +14,7 @@ public interface BatchScope extends InputBinder {
 
     /** Returns the one object of this scope for {@code key}, which must also determine the object's class. */
     <T> T share(Object key, Supplier<T> factory);
+
+    /** Runs {@code action} once, when all consumers have had the current batch and its columns are still valid. */
+    void runAfterConsumers(Runnable action);
 }

@@ -24,10 +24,14 @@ public final class MaskKernels {
     private static final VectorSpecies<Integer> INDEXES =
             IntVector.SPECIES_PREFERRED.length() > Byte.SIZE ? IntVector.SPECIES_256 : IntVector.SPECIES_PREFERRED;
 
+    private static final VectorSpecies<Integer> INTS =
+            IntVector.SPECIES_PREFERRED.length() > Integer.SIZE ? IntVector.SPECIES_512 : IntVector.SPECIES_PREFERRED;
     /** Element i has only bit i. An AND with a broadcast mask word selects lanes, which VectorMask.fromLong cannot on NEON. */
     private static final long[] ROW_BITS =
             IntStream.range(0, Long.SIZE).mapToLong(row -> 1L << row).toArray();
 
+    private static final int[] INT_ROW_BITS =
+            IntStream.range(0, Integer.SIZE).map(row -> 1 << row).toArray();
     private static final int[] BIT_INDEXES = createIndexTable(INDEXES.length());
 
     private MaskKernels() {}
@@ -55,7 +59,21 @@ public final class MaskKernels {
         }
     }
 
-    /** Is {@link #keepGreater} for a wide {@code column}, and a threshold of two words. */
+    /** Is {@link #keepGreater(long[], long, boolean, RowMask)} for padded {@code values} of 32 bits. */
+    public static void keepGreater(int[] values, int threshold, boolean expected, RowMask mask) {
+        long[] maskWords = mask.getWords();
+        long inversion = expected ? 0 : -1;
+        for (int index = 0, count = mask.getWordCount(); index < count; index++) {
+            long bits = 0;
+            for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
+                IntVector vector = IntVector.fromArray(INTS, values, index * Long.SIZE + lane);
+                bits |= vector.compare(VectorOperators.GT, threshold).toLong() << lane;
+            }
+            maskWords[index] &= bits ^ inversion;
+        }
+    }
+
+    /** Is {@link #keepGreater(long[], long, boolean, RowMask)} for a wide {@code column}, and a threshold of two words. */
     public static void keepGreaterWide(Vector column, long high, long low, boolean expected, RowMask mask) {
         long[] maskWords = mask.getWords();
         long[] lowWords = padWords(column.getWords(), mask.getWordCount() * Long.SIZE);
@@ -124,9 +142,14 @@ public final class MaskKernels {
             return;
         }
         byte[] marks = column.useMarks();
-        marks = marks.length >= count * Long.SIZE ? marks : Arrays.copyOf(marks, count * Long.SIZE);
-        for (int index = 0; index < count; index++) {
-            maskWords[index] &= selectEqualBytes(marks, index * Long.SIZE, mark);
+        keepEqualBytes(marks.length >= count * Long.SIZE ? marks : Arrays.copyOf(marks, count * Long.SIZE), mark, mask);
+    }
+
+    /** Keeps the rows whose element of the padded {@code bytes} equals {@code expected}. */
+    public static void keepEqualBytes(byte[] bytes, byte expected, RowMask mask) {
+        long[] maskWords = mask.getWords();
+        for (int index = 0, count = mask.getWordCount(); index < count; index++) {
+            maskWords[index] &= selectEqualBytes(bytes, index * Long.SIZE, expected);
         }
     }
 
@@ -142,26 +165,7 @@ public final class MaskKernels {
         return bits;
     }
 
-    /** Keeps the rows whose word is the index of one of the bits of {@code members}. Only its low six bits count. */
-    public static void keepMembers(long[] words, long members, RowMask mask) {
-        long[] maskWords = mask.getWords();
-        LongVector reversed = LongVector.broadcast(LONGS, Long.reverse(members));
-        for (int index = 0, count = mask.getWordCount(); index < count; index++) {
-            if (maskWords[index] != 0) {
-                long bits = 0;
-                for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
-                    LongVector values = LongVector.fromArray(LONGS, words, index * Long.SIZE + lane);
-                    bits |= reversed.lanewise(VectorOperators.LSHL, values)
-                                    .lt(0)
-                                    .toLong()
-                            << lane;
-                }
-                maskWords[index] &= bits;
-            }
-        }
-    }
-
-    /** Returns the set of the words of the rows of {@code mask}, as for {@link #keepMembers}. */
+    /** Returns the set of the words of the rows of {@code mask}, as the bits at their low six bits. */
     public static long collectMembers(long[] words, RowMask mask) {
         long[] maskWords = mask.getWords();
         LongVector members = LongVector.zero(LONGS);
@@ -225,6 +229,23 @@ public final class MaskKernels {
                         .eq(0);
                 sums = sums.add(
                         LongVector.zero(LONGS).blend(LongVector.fromArray(LONGS, words, firstRow + lane), selected));
+            }
+        }
+        return sums.reduceLanes(VectorOperators.ADD);
+    }
+
+    /** Is {@link #sumWords} for {@code values} whose sum fits an int. */
+    public static int sumInts(int[] values, int[] wordIndexes, long[] bits, int start, int end) {
+        IntVector sums = IntVector.zero(INTS);
+        IntVector laneBits = IntVector.fromArray(INTS, INT_ROW_BITS, 0);
+        for (int i = start; i < end; i++) {
+            int firstRow = wordIndexes[i] * Long.SIZE;
+            long absentBits = ~bits[i];
+            for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
+                VectorMask<Integer> selected =
+                        laneBits.and((int) (absentBits >>> lane)).eq(0);
+                sums = sums.add(
+                        IntVector.zero(INTS).blend(IntVector.fromArray(INTS, values, firstRow + lane), selected));
             }
         }
         return sums.reduceLanes(VectorOperators.ADD);

@@ -67,6 +67,12 @@ public final class RowMask {
         }
     }
 
+    public void uniteWith(long[] other) {
+        for (int index = 0; index < wordCount; index++) {
+            words[index] |= other[index];
+        }
+    }
+
     public void removeRows(long[] other) {
         for (int index = 0; index < wordCount; index++) {
             words[index] &= ~other[index];

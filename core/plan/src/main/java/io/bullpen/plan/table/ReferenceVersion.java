@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReferenceVersion implements ReferenceRows {
     public static final int NO_ROW = 0;
+    /** This many rows stay in the L1 cache while their columns are gathered. */
+    private static final int GATHERED_ROW_COUNT = 256;
 
     private final ReferenceWriter writer;
     private final RowArrays arrays;
@@ -192,7 +194,19 @@ public final class ReferenceVersion implements ReferenceRows {
      * for {@link #internString}, and {@link #NO_ROW} has zeros.
      */
     public void gatherColumn(int column, int[] rows, int count, Vector target) {
-        arrays.gatherColumn(column, rows, count, target);
+        gatherColumns(new int[] {column}, rows, count, new Vector[] {target});
+    }
+
+    /** Is {@link #gatherColumn} for several columns, and loads each row into the cache once. */
+    public void gatherColumns(int[] columns, int[] rows, int count, Vector[] targets) {
+        for (Vector target : targets) {
+            target.reset(count);
+        }
+        for (int start = 0; start < count; start += GATHERED_ROW_COUNT) {
+            for (int i = 0; i < columns.length; i++) {
+                arrays.gatherColumn(columns[i], rows, start, Math.min(count, start + GATHERED_ROW_COUNT), targets[i]);
+            }
+        }
     }
 
     /** Returns the code in {@code target} of the string that has {@code code} in {@code column}. */

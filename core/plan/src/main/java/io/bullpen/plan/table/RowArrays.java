@@ -2,7 +2,6 @@ package io.bullpen.plan.table;
 
 import io.bullpen.data.Decimals;
 import io.bullpen.data.Hashing;
-import io.bullpen.data.Prefetcher;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
@@ -225,34 +224,33 @@ final class RowArrays {
         return stringOffsets[column][code + 1] - stringOffsets[column][code];
     }
 
-    /** Replaces the contents of {@code target} with {@code column} of the first {@code count} of {@code rows}. */
-    void gatherColumn(int column, int[] rows, int count, Vector target) {
-        target.reset(count);
+    /** Writes {@code column} of the elements of {@code rows} in [start, end) to the same rows of {@code target}. */
+    void gatherColumn(int column, int[] rows, int start, int end, Vector target) {
         long[] words = target.getWords();
         int[] values = fields[layout.groups[column]];
         int stride = layout.strides[layout.groups[column]];
         int offset = layout.offsets[column];
-        Prefetcher.prefetchTable(values, values.length, count);
+
         switch (layout.widths[column]) {
             case 1 -> {
-                for (int i = 0; i < count; i++) {
+                for (int i = start; i < end; i++) {
                     words[i] = values[rows[i] * stride + offset];
                 }
             }
             case 2 -> {
-                for (int i = 0; i < count; i++) {
+                for (int i = start; i < end; i++) {
                     words[i] = readLong(values, rows[i] * stride + offset);
                 }
             }
             default -> {
-                for (int i = 0; i < count; i++) {
+                for (int i = start; i < end; i++) {
                     int index = rows[i] * stride + offset;
                     target.setWide(i, readLong(values, index + 2), readLong(values, index));
                 }
             }
         }
         long[] bits = nullBits[column];
-        for (int i = 0; bits != null && i < count; i++) {
+        for (int i = start; bits != null && i < end; i++) {
             if (getBit(bits, rows[i])) {
                 target.setMark(i, Vector.NULL);
             }

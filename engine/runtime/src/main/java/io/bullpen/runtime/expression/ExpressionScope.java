@@ -36,9 +36,10 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
     private final BufferPool pool;
     private final BufferPool.Borrower borrower;
     private final List<BufferPool.Borrower> activeBorrowers = new ArrayList<>();
+    private final List<Runnable> finishActions = new ArrayList<>(0);
     private final Map<Expression, ScopeColumn> columns = new HashMap<>();
     private final Map<Object, Object> sharedObjects = new HashMap<>();
-    private final Map<Expression, PredicateGroup> openGroups = new HashMap<>();
+    private final Map<Object, PredicateGroup> openGroups = new HashMap<>();
     private FilteredRows origin;
     private BatchConsumer[] consumers = {};
     private long batchNumber;
@@ -191,12 +192,20 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
         };
     }
 
+    @Override
+    public void runAfterConsumers(Runnable action) {
+        finishActions.add(action);
+    }
+
     void beginBatch(int batchRowCount) {
         rowCount = batchRowCount;
         batchNumber++;
     }
 
     void finishBatch() {
+        while (!finishActions.isEmpty()) {
+            finishActions.removeLast().run();
+        }
         borrower.returnBuffers();
         while (!activeBorrowers.isEmpty()) {
             activeBorrowers.removeLast().returnBuffers();
@@ -230,8 +239,7 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
     private @Nullable MaskPredicate bindMaskPredicate(Expression predicate) {
         ColumnReference column = findOnlyStringColumn(predicate);
         if (column != null) {
-            return findOpenGroup(column, () -> new StringPredicates(this, column, bindDistinctStrings(column)))
-                    .bindPredicate(predicate);
+            return bindStringPredicate(column, predicate);
         }
         if (predicate instanceof Call call && MembershipPredicates.supportsPredicate(call)) {
             Expression operand = call.arguments().getFirst();
@@ -241,8 +249,21 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
         return bindColumn(predicate).isEstimatedComparison() ? null : ThresholdPredicate.bindPredicate(this, predicate);
     }
 
-    private PredicateGroup findOpenGroup(Expression operand, Supplier<PredicateGroup> factory) {
-        return openGroups.compute(operand, (_, group) -> group == null || group.isClosed() ? factory.get() : group);
+    private MaskPredicate bindStringPredicate(ColumnReference column, Expression predicate) {
+        MaskPredicate general = findOpenGroup(
+                        column, () -> new StringPredicates(this, column, bindDistinctStrings(column)))
+                .bindPredicate(predicate);
+        if (!StringMemberships.supportsPredicate(predicate, column)) {
+            return general;
+        }
+        MaskPredicate membership = findOpenGroup(
+                        List.of(StringMemberships.class, column), () -> new StringMemberships(this, column))
+                .bindPredicate(predicate);
+        return mask -> membership.tryKeepRows(mask) || general.tryKeepRows(mask);
+    }
+
+    private PredicateGroup findOpenGroup(Object key, Supplier<PredicateGroup> factory) {
+        return openGroups.compute(key, (_, group) -> group == null || group.isClosed() ? factory.get() : group);
     }
 
     private DistinctStrings bindDistinctStrings(ColumnReference column) {

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  * Predicates of one column that one lookup decides. A row's <em>signature</em> has a bit for each predicate that is TRUE. In a tile,
  * most blocks of 64 rows have one value, and need one lookup. A predicate tests only the blocks whose rows differ in its bit.
  */
-abstract sealed class PredicateGroup permits MembershipPredicates, StringPredicates {
+abstract sealed class PredicateGroup permits MembershipPredicates, StringMemberships, StringPredicates {
     /** The sign bit is left to the subclass. */
     private static final int MAX_PREDICATE_COUNT = Long.SIZE - 1;
 
@@ -42,7 +42,7 @@ abstract sealed class PredicateGroup permits MembershipPredicates, StringPredica
     /** Returns false if the current batch needs each predicate's own filter, for example to report an error. */
     abstract boolean tryComputeSignatures();
 
-    /** Writes the signatures of the rows of {@code values} in [start, end) to the same elements of {@code signatures}. */
+    /** Writes the signatures of the rows of {@code values} in [start, end) to the same elements of {@code signatures}. They are the first rows of a block. */
     abstract void lookUpSignatures(Vector values, int start, int end, long[] signatures);
 
     /** Returns true if the group takes no further predicate. The signatures that it has stored would lack its bit. */

@@ -21,7 +21,7 @@ final class StringPredicates extends PredicateGroup {
     private static final long KNOWN_BIT = Long.MIN_VALUE;
 
     private final TileColumn forms;
-    private final Supplier<RowMask> maskBuffer;
+    private final Supplier<CodeMasks> codeMasks;
     private final DistinctStrings strings;
     private final DistinctStrings.Cursor cursor;
     private final List<ColumnReader> predicates = new ArrayList<>();
@@ -47,8 +47,13 @@ final class StringPredicates extends PredicateGroup {
     StringPredicates(ExpressionScope scope, ColumnReference column, DistinctStrings strings) {
         super(scope, column);
         this.strings = strings;
-        maskBuffer = scope.getBorrower().bindBuffer(RowMask.class, RowMask::new);
+
         forms = TileColumn.shareIn(scope, column);
+        Supplier<CodeMasks> maskBuffer = scope.getBorrower().bindBuffer(CodeMasks.class, CodeMasks::new);
+        codeMasks = scope.cachePerBatch(() -> {
+            maskBuffer.get().loadCodes(operand.read().getWords(), forms.readPresentRows(), scope.getRowCount());
+            return maskBuffer.get();
+        });
         cursor = strings.openCursor(this::addValues);
     }
 
@@ -79,22 +84,19 @@ final class StringPredicates extends PredicateGroup {
             return;
         }
         long trueCodes = selectCodes(bit);
-        if ((signaturesByKey[Vector.NULL] & bit) == 0 || !operand.read().hasMarks()) {
-            keepPresentCodes(trueCodes, mask);
-        } else {
-            RowMask falseRows = maskBuffer.get();
-            falseRows.copyFrom(mask.getWords(), scope.getRowCount());
-            keepPresentCodes(batchCodes & ~trueCodes, falseRows);
-            mask.removeRows(falseRows.getWords());
-        }
-    }
-
-    private void keepPresentCodes(long codes, RowMask mask) {
-        mask.intersectWith(forms.readPresentRows().getWords());
-        if (codes == 0) {
+        long falseCodes = batchCodes & ~trueCodes;
+        boolean keepsNulls = (signaturesByKey[Vector.NULL] & bit) != 0;
+        if (!keepsNulls && trueCodes == 0) {
             mask.clear();
-        } else if (codes != batchCodes) {
-            MaskKernels.keepMembers(forms.readOrderedWords(), codes, mask);
+        } else if (!keepsNulls && Long.bitCount(trueCodes) <= Long.bitCount(falseCodes)) {
+            mask.intersectWith(codeMasks.get().selectRows(trueCodes));
+        } else {
+            if (!keepsNulls && operand.read().hasMarks()) {
+                mask.intersectWith(forms.readPresentRows().getWords());
+            }
+            if (falseCodes != 0) {
+                mask.removeRows(codeMasks.get().selectRows(falseCodes));
+            }
         }
     }
 

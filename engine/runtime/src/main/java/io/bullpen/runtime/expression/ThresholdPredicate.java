@@ -10,12 +10,19 @@ import io.bullpen.runtime.tile.TileColumn;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A comparison of a number with a constant, by vector comparisons of words. */
 final class ThresholdPredicate implements MaskPredicate {
+    /** Narrowing the operand costs about as much as it saves this many comparisons. */
+    private static final int MIN_NARROW_COUNT = 4;
+
     private final ScopeColumn operand;
     private final TileColumn forms;
+    /** The number of thresholds of the operand in its scope. */
+    private final int[] thresholdCount;
+
     private final BigInteger threshold;
     private final boolean trueAbove;
 
@@ -25,6 +32,8 @@ final class ThresholdPredicate implements MaskPredicate {
         this.threshold = threshold;
         this.trueAbove = trueAbove;
         forms = TileColumn.shareIn(scope, operand);
+        thresholdCount = scope.share(List.of(ThresholdPredicate.class, operand), () -> new int[1]);
+        thresholdCount[0]++;
     }
 
     /** Returns null if {@code predicate} has another form, or if its constant exceeds 128 bits. */
@@ -60,7 +69,12 @@ final class ThresholdPredicate implements MaskPredicate {
         if (operand.read().hasMarks()) {
             mask.intersectWith(forms.readPresentRows().getWords());
         }
-        if (operand.read().isWide()) {
+        int[] narrowWords = thresholdCount[0] >= MIN_NARROW_COUNT && threshold.bitLength() < Integer.SIZE
+                ? forms.readNarrowWords()
+                : null;
+        if (narrowWords != null) {
+            MaskKernels.keepGreater(narrowWords, threshold.intValue(), trueAbove, mask);
+        } else if (operand.read().isWide()) {
             MaskKernels.keepGreaterWide(
                     operand.read(),
                     threshold.shiftRight(Long.SIZE).longValue(),

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.stateless;
 
+import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
@@ -9,6 +10,7 @@ import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.Runs;
 import io.bullpen.runtime.expression.ExpressionScope;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +30,27 @@ final class BatchLookup {
     private final BoundColumns keyColumns;
     private final Vector[] runKeys;
     private final Supplier<Matches> matches;
+    private final List<JoinedColumn> columns = new ArrayList<>();
+    private long batchNumber;
+
+    /** A column of the table. Those that the previous batch has read are gathered together, while their rows are in the cache. */
+    private static final class JoinedColumn {
+        final int index;
+        final Supplier<Vector> buffer;
+        final Vector runValues;
+        long readBatchNumber = -1;
+        long gatheredBatchNumber = -1;
+
+        JoinedColumn(int index, SqlType type, Supplier<Vector> buffer) {
+            this.index = index;
+            this.buffer = buffer;
+            runValues = new Vector(type);
+        }
+
+        Vector getTarget(Matches found) {
+            return found.byRun ? runValues : buffer.get();
+        }
+    }
 
     private static final class Matches {
         /** The reference row of each run if {@link #byRun}, and else of each row. Without a match, it is any readable row. */
@@ -68,13 +91,14 @@ final class BatchLookup {
     }
 
     private void defineColumn(ColumnReference column, int index) {
-        Supplier<Vector> buffer = scope.getBorrower().bindVector(column.type());
-        Vector runValues = new Vector(column.type());
+        var joined = new JoinedColumn(index, column.type(), scope.getBorrower().bindVector(column.type()));
+        columns.add(joined);
         JoinedStrings strings = column.type().kind() == TypeKind.VARCHAR ? new JoinedStrings(index) : null;
-        scope.defineColumn(column, () -> markUnmatchedRows(readColumn(index, strings, runValues, buffer.get())));
+        scope.defineColumn(column, () -> markUnmatchedRows(readColumn(joined, strings)));
     }
 
     private Matches findMatches(Matches found) {
+        batchNumber++;
         int rowCount = scope.getRowCount();
         Vector[] keys = keyColumns.readVectors();
         found.byRun = found.runs.tryFindLongRuns(keys, rowCount);
@@ -116,18 +140,35 @@ final class BatchLookup {
         }
     }
 
-    private Vector readColumn(int index, @Nullable JoinedStrings strings, Vector runValues, Vector target) {
+    private Vector readColumn(JoinedColumn column, @Nullable JoinedStrings strings) {
         Matches found = matches.get();
         ReferenceVersion version = versions.get();
-        Vector values = found.byRun ? runValues : target;
-        version.gatherColumn(index, found.tableRows, found.count, values);
+        if (column.gatheredBatchNumber != batchNumber || column.readBatchNumber == batchNumber) {
+            gatherColumns(column, found, version);
+        }
+        column.readBatchNumber = batchNumber;
+        Vector target = column.buffer.get();
         if (strings != null) {
-            target.setDictionary(strings.translateCodes(version, values.getWords(), found.count));
+            target.setDictionary(
+                    strings.translateCodes(version, column.getTarget(found).getWords(), found.count));
         }
         if (found.byRun) {
-            expandRuns(runValues, found.runs, target);
+            expandRuns(column.runValues, found.runs, target);
         }
         return target;
+    }
+
+    private void gatherColumns(JoinedColumn required, Matches found, ReferenceVersion version) {
+        List<JoinedColumn> gathered = columns.stream()
+                .filter(column -> column.equals(required)
+                        || (column.readBatchNumber == batchNumber - 1 && column.gatheredBatchNumber != batchNumber))
+                .toList();
+        gathered.forEach(column -> column.gatheredBatchNumber = batchNumber);
+        version.gatherColumns(
+                gathered.stream().mapToInt(column -> column.index).toArray(),
+                found.tableRows,
+                found.count,
+                gathered.stream().map(column -> column.getTarget(found)).toArray(Vector[]::new));
     }
 
     private static void expandRuns(Vector runValues, Runs runs, Vector target) {

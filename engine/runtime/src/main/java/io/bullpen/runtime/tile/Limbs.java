@@ -29,6 +29,9 @@ public final class Limbs {
     /** The sum of a limb of doubles converts to a double exactly. */
     private static final int DOUBLE_BITS = 52 - ROW_BITS;
 
+    /** The sum of a batch of such integers fits an int. */
+    private static final int SMALL_BITS = Integer.SIZE - 1 - ROW_BITS;
+
     private static final int MAX_COUNT = 4;
 
     /** Within this range, no limb of doubles overflows or is subnormal. */
@@ -39,6 +42,7 @@ public final class Limbs {
     private final int[] exponents = new int[MAX_COUNT];
     private int count;
     private int paddedRowCount;
+    private int @Nullable [] smallWords;
 
     Limbs(BufferPool.Borrower borrower) {
         buffers = Stream.generate(() -> borrower.bindVector(SqlType.BIGINT))
@@ -55,6 +59,11 @@ public final class Limbs {
         return words[limb];
     }
 
+    /** Returns the only limb as ints if no sum of it exceeds one, and otherwise null. */
+    public int @Nullable [] getSmallWords() {
+        return smallWords;
+    }
+
     public int getExponent(int limb) {
         return exponents[limb];
     }
@@ -63,24 +72,18 @@ public final class Limbs {
         Vector values = column.read();
         paddedRowCount = RowMask.countWords(rowCount) * Long.SIZE;
         count = 0;
+        smallWords = null;
         if (values.getType().kind() == TypeKind.DOUBLE) {
             splitDoubles(column);
         } else if (values.isWide()) {
             splitIntegers(values.getWords(), values.getHighBits(), rowCount);
-        } else if (fitBits(values.getWords(), rowCount)) {
+        } else if (column.readMagnitudeBits() <= INTEGER_BITS) {
             words[0] = column.readOrderedWords();
             exponents[count++] = 0;
+            smallWords = column.readMagnitudeBits() <= SMALL_BITS ? column.readNarrowWords() : null;
         } else {
             splitIntegers(values.getWords(), null, rowCount);
         }
-    }
-
-    private static boolean fitBits(long[] values, int rowCount) {
-        long bits = 0;
-        for (int row = 0; row < rowCount; row++) {
-            bits |= values[row] + (1L << INTEGER_BITS);
-        }
-        return bits >>> (INTEGER_BITS + 1) == 0;
     }
 
     private long[] addLimb(int exponent) {

@@ -12,14 +12,22 @@ import io.bullpen.runtime.MaskKernels;
 import io.bullpen.runtime.RowMask;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A column of a scope's batch, and the forms of it that vector loops read. Each is computed once per batch for all consumers. */
 public final class TileColumn {
+    private static final int[] NOT_NARROW = {};
+
     private final BatchScope scope;
     private final ColumnReader column;
     private final Supplier<RowMask> presentRows;
     private final Supplier<long[]> orderedWords;
+    private final Supplier<Integer> magnitudeBits;
     private final Supplier<Limbs> limbs;
+    private final Supplier<ValueNumbers> numberedRows;
+    private final Supplier<int[]> narrowWords;
+
+    private @Nullable ValueNumbers valueNumbers;
 
     private TileColumn(BatchScope scope, Expression expression) {
         this.scope = scope;
@@ -32,6 +40,11 @@ public final class TileColumn {
         });
         Supplier<Vector> wordBuffer = borrower.bindVector(SqlType.BIGINT);
         orderedWords = scope.cachePerBatch(() -> computeOrderedWords(wordBuffer));
+        magnitudeBits = scope.cachePerBatch(() -> countMagnitudeBits(readOrderedWords(), scope.getRowCount()));
+        Supplier<int[]> intBuffer = borrower.bindIndexArray();
+        narrowWords = scope.cachePerBatch(() -> narrowWords(intBuffer));
+        Supplier<int[]> numberBuffer = borrower.bindIndexArray();
+        numberedRows = scope.cachePerBatch(() -> numberRows(numberBuffer.get()));
         Limbs buffer = new Limbs(borrower);
         limbs = scope.cachePerBatch(() -> {
             buffer.splitColumn(this, scope.getRowCount());
@@ -55,6 +68,21 @@ public final class TileColumn {
     /** Returns padded words that have the order of the numbers. A decimal beyond 64 bits becomes the lowest or highest word. */
     public long[] readOrderedWords() {
         return orderedWords.get();
+    }
+
+    /** Returns {@link #readOrderedWords} as padded ints, which vector loops pass twice as fast, or null if one does not fit. */
+    public int @Nullable [] readNarrowWords() {
+        return narrowWords.get().length == 0 ? null : narrowWords.get();
+    }
+
+    /** Returns the lowest n for which all {@link #readOrderedWords} are in [-2^n, 2^n). */
+    int readMagnitudeBits() {
+        return magnitudeBits.get();
+    }
+
+    /** Requires that the column is not wide. */
+    public ValueNumbers readValueNumbers() {
+        return numberedRows.get();
     }
 
     public Limbs readLimbs() {
@@ -82,5 +110,34 @@ public final class TileColumn {
             }
         }
         return ordered;
+    }
+
+    private int[] narrowWords(Supplier<int[]> buffer) {
+        int rowCount = scope.getRowCount();
+        long[] words = readOrderedWords();
+        if (readMagnitudeBits() >= Integer.SIZE) {
+            return NOT_NARROW;
+        }
+        int[] ints = buffer.get();
+        for (int row = 0; row < rowCount; row++) {
+            ints[row] = (int) words[row];
+        }
+        return ints;
+    }
+
+    private static int countMagnitudeBits(long[] words, int rowCount) {
+        long bits = 0;
+        for (int row = 0; row < rowCount; row++) {
+            bits |= words[row] ^ (words[row] >> 63);
+        }
+        return Long.SIZE - Long.numberOfLeadingZeros(bits);
+    }
+
+    private ValueNumbers numberRows(int[] target) {
+        if (valueNumbers == null) {
+            valueNumbers = new ValueNumbers();
+        }
+        valueNumbers.numberRows(read(), scope.getRowCount(), target);
+        return valueNumbers;
     }
 }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * nearly empty panes stays cheap.
  */
 final class GroupIndex {
+    /** The size of a group's entries. */
+    static final int BYTES_PER_GROUP = 3 * Integer.BYTES;
+
     private static final long MAX_SLOTS_PER_GROUP = 32;
     private static final long SPARSE_ENTRY_BYTES = 16;
 

@@ -158,8 +158,10 @@ final class Pane {
 
     /** Releases all groups, and returns the emptied index for another pane. */
     GroupIndex releaseGroups() {
-        aggregates.releaseGroups(groups.getGroups(), groups.size());
-        groups.clear();
+        if (groups.size() > 0) {
+            aggregates.releaseGroups(groups.getGroups(), groups.size());
+            groups.clear();
+        }
         reportSize(0);
         return groups;
     }

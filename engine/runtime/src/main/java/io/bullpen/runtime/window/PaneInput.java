@@ -11,6 +11,7 @@ import java.util.List;
 final class PaneInput {
     private final SelectionGrouper selectedRows;
     private final RowGrouper copiedRows;
+    private final RowDeferrer deferrer;
 
     /** The input rows are partial aggregates if they are {@code combined}. */
     PaneInput(PaneTable table, List<NamedExpression> keys, boolean combined, InputBinder binder) {
@@ -18,13 +19,20 @@ final class PaneInput {
         Origin origin = binder.getOrigin();
         List<Expression> expressions =
                 keys.stream().map(NamedExpression::expression).toList();
+        deferrer = new RowDeferrer(table, origin.getScope(), expressions, aggregates.createVectorInput(combined));
         selectedRows = new SelectionGrouper(
                 table,
                 expressions,
                 origin,
-                combined ? aggregates.bindPartials(origin.getScope()) : aggregates.bindRuns(origin.getScope()));
+                combined ? aggregates.bindPartials(origin.getScope()) : aggregates.bindRuns(origin.getScope()),
+                deferrer);
         copiedRows = new RowGrouper(
                 table, expressions, binder, combined ? aggregates.bindPartials(binder) : aggregates.bindValues(binder));
+    }
+
+    /** Returns what keeps the rows of rare keys out of the panes, once it is started. */
+    RowDeferrer getDeferrer() {
+        return deferrer;
     }
 
     void addBatch(int rowCount) {

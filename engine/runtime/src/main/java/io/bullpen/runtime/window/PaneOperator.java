@@ -24,7 +24,7 @@ abstract sealed class PaneOperator implements Operator permits PaneAggregateOper
     }
 
     @Override
-    public final void beginStep(Step step) {
+    public void beginStep(Step step) {
         table.beginStep(step);
     }
 

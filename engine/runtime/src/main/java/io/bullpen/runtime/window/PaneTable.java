@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class PaneTable {
 
     private static final int CACHED_PANE_COUNT = 8;
+    /** The rows of a step with more panes are assigned one by one, because each pane needs a pass over the long runs. */
+    private static final int MAX_DIVIDED_PANE_COUNT = 4;
 
     private final TimeGrid grid;
     private final AggregateTable aggregates;
@@ -71,6 +73,11 @@ final class PaneTable {
     /** Returns the end of that pane. One beyond the range of a long wraps to an early time. */
     long getOpenPaneEndNanos() {
         return grid.getStartNanos(stepLastPaneIndex + 1);
+    }
+
+    /** Returns true if the batches of the step are divided among its panes by masks. */
+    boolean hasFewStepPanes() {
+        return Long.compareUnsigned(stepLastPaneIndex - stepFirstPaneIndex, MAX_DIVIDED_PANE_COUNT) < 0;
     }
 
     long getStepFirstPaneIndex() {

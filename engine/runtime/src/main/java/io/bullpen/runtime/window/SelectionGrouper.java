@@ -20,13 +20,11 @@ import org.jspecify.annotations.Nullable;
  * mask, and only the other rows are listed.
  */
 final class SelectionGrouper {
-    /** The rows of a step with more panes are assigned one by one, because each pane needs a pass over the long runs. */
-    private static final int MAX_DIVIDED_PANE_COUNT = 4;
-
     private final PaneTable table;
     private final Origin selection;
     private final AggregateTable.Input input;
     private final AggregateTable.@Nullable RunInput runInput;
+    private final RowDeferrer deferrer;
     private final BatchKeys keys;
     private final ColumnReader timeColumn;
     private final BatchDivider divider;
@@ -37,7 +35,13 @@ final class SelectionGrouper {
     private final Supplier<int[]> groupBuffer;
 
     /** {@code input} is bound on the scope of {@code selection}. */
-    SelectionGrouper(PaneTable table, List<Expression> keyExpressions, Origin selection, AggregateTable.Input input) {
+    SelectionGrouper(
+            PaneTable table,
+            List<Expression> keyExpressions,
+            Origin selection,
+            AggregateTable.Input input,
+            RowDeferrer deferrer) {
+        this.deferrer = deferrer;
         this.table = table;
         this.selection = selection;
         this.input = input;
@@ -55,12 +59,12 @@ final class SelectionGrouper {
 
     /** Adds the {@code rowCount} selected rows, or returns false if they are so few that a copy is cheaper. */
     boolean tryAddBatch(int rowCount) {
-        if (!keys.requestRows(rowCount)) {
+        if (!keys.requestRows(rowCount) && !deferrer.isActive()) {
             return false;
         }
         long firstIndex = table.getStepFirstPaneIndex();
         long boundaryCount = table.getStepLastPaneIndex() - firstIndex;
-        if (Long.compareUnsigned(boundaryCount, MAX_DIVIDED_PANE_COUNT) < 0) {
+        if (table.hasFewStepPanes()) {
             for (int i = 0; i <= boundaryCount; i++) {
                 addToPane(firstIndex + i, selectRowsOfPane(firstIndex + i));
             }
@@ -92,6 +96,7 @@ final class SelectionGrouper {
             return;
         }
         Pane pane = table.getOrCreatePane(paneIndex);
+        deferrer.deferRows(pane, mask);
         if (runInput != null) {
             addLongRuns(pane, mask, runInput);
         }

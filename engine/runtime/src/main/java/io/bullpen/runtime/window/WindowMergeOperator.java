@@ -41,9 +41,6 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
     /** The write buffer is flushed when its groups have this size, or half of it at the end of a step, and is freed if it has twice this size in all. */
     private static final long MAX_BUFFER_BYTES = 48 << 20;
 
-    /** The size of a group's entries in the index of its pane. */
-    private static final int INDEX_BYTES = 12;
-
     /** The arrays for merging segments are freed after a step if they have more than this size. */
     private static final long MAX_KEPT_MERGE_BYTES = 4 << 20;
 
@@ -53,15 +50,20 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
     /** A result costs about as much as this many stored bytes. */
     private static final long BYTES_PER_RESULT = 128;
 
+    /** A deferred row costs about as much as this many stored bytes. */
+    private static final long BYTES_PER_DEFERRED_ROW = 2;
+
     private final PhysicalOperator.WindowMerge plan;
     private final TimeGrid grid;
     private final PaneInput input;
+    private final RowDeferrer deferrer;
     private final int maxBufferedGroupCount;
 
     /** True if the input has no partial aggregates, so that each step brings all of its rows. */
     private final boolean takesRows;
 
     private @Nullable WindowAssembler assembler;
+    private long threadShareBytes;
 
     /** Every window that ends at or before the start of this pane has been emitted. */
     private long emittedIndex = Long.MIN_VALUE;
@@ -71,16 +73,28 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
 
     /** If not null, the segments have the rows before this position, and the buffer has all later ones of its panes. */
     private @Nullable Position bufferStart;
+    /** True from the decision to flush all panes until that has ended, which can take several calls. */
+    private boolean flushesAtStepEnd;
 
     // The window that is being emitted, and the table of the groups in the current batch.
     private long windowEndIndex;
+    private Phase phase = Phase.IDLE;
     private @Nullable KeyRange nextRange;
     private AggregateTable emittedAggregates;
 
-    /** The remaining groups of a window that is emitted from the oldest pane of the buffer. */
+    /** The remaining groups of {@code bufferedPane}, which is the oldest pane of the buffer or has some of its deferred rows. */
     private final Deque<GroupBatch> bufferedResults = new ArrayDeque<>();
 
+    private @Nullable Pane bufferedPane;
     private long resultCount;
+
+    /** What the end of a step does next for a window. */
+    private enum Phase {
+        IDLE,
+        EMIT_BUFFER,
+        FLUSH,
+        EMIT_RANGES
+    }
 
     public WindowMergeOperator(PhysicalOperator.WindowMerge plan, InputBinder binder, BatchConsumer downstream) {
         AggregateTable aggregates = new AggregateTable(plan.calls(), plan.ordered());
@@ -90,12 +104,13 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
         this.plan = plan;
         grid = table.getGrid();
         emittedAggregates = aggregates;
-        maxBufferedGroupCount = (int) (MAX_BUFFER_BYTES / (aggregates.getGroupBytes() + INDEX_BYTES));
+        maxBufferedGroupCount = (int) (MAX_BUFFER_BYTES / (aggregates.getGroupBytes() + GroupIndex.BYTES_PER_GROUP));
         PhysicalOperator.PaneAggregate pane = plan.pane();
         takesRows = pane != null && !pane.combining();
         input = pane == null
                 ? new PaneInput(table, plan.keys(), /* combined= */ true, binder)
                 : new PaneInput(table, pane.keys(), pane.combining(), binder);
+        deferrer = input.getDeferrer();
         output.defineColumn(
                 plan.windowStart(),
                 (batch, target) ->
@@ -119,6 +134,7 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
             return false;
         }
         table.setKeys(state.getKeys());
+        threadShareBytes = state.getStore().getReservation().getThreadShareBytes();
         bufferStart = isNew ? Position.BEGINNING : null;
         emittedIndex = isNew ? emittedIndex : header.readVarint();
         SegmentLogs.openLogs(state);
@@ -134,8 +150,25 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
     }
 
     @Override
+    public void beginStep(Step step) {
+        super.beginStep(step);
+        if (!table.hasFewStepPanes()) {
+            stopDeferring();
+        }
+    }
+
+    @Override
+    public long getIdleEndNanos() {
+        return deferrer.isActive() ? Long.MIN_VALUE : super.getIdleEndNanos();
+    }
+
+    @Override
     public void acceptBatch(int rowCount) {
         input.addBatch(rowCount);
+        if (deferrer.requestStart()) {
+            releaseBuffer();
+            deferrer.start();
+        }
         limitBuffer();
     }
 
@@ -151,20 +184,29 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
         table.finishStep();
         long yieldBytes = measureWork() + BYTES_PER_YIELD;
         long limitIndex = grid.getIndex(step.end().timeNanos());
-        while (nextRange != null || !bufferedResults.isEmpty() || tryBeginWindow(limitIndex)) {
-            if (nextRange == null) {
-                emitNextBufferedBatch();
-            } else {
-                emitNextRange();
-            }
+        while (phase != Phase.IDLE || tryBeginWindow(limitIndex)) {
+            continueWindow();
             if (measureWork() >= yieldBytes) {
                 return false;
             }
         }
         emittedIndex = Math.max(emittedIndex, limitIndex);
-        if (step.cut() || (takesRows && table.countGroups() >= maxBufferedGroupCount / 2)) {
-            flushPanesBefore(Long.MAX_VALUE);
-            bufferStart = step.end();
+        flushesAtStepEnd |= step.cut()
+                || (takesRows && table.countGroups() >= maxBufferedGroupCount / 2)
+                || deferrer.measureFullness(threadShareBytes) >= 1;
+        if (flushesAtStepEnd) {
+            // Partial aggregates of earlier rows may follow, unless the step is a cut.
+            bufferStart = step.cut() || takesRows ? bufferStart : null;
+            while (tryFlushPart(Long.MAX_VALUE)) {
+                if (measureWork() >= yieldBytes) {
+                    return false;
+                }
+            }
+            flushesAtStepEnd = false;
+            bufferStart = step.cut() || takesRows ? step.end() : null;
+        }
+        if (deferrer.shouldStop() && table.isEmpty()) {
+            deferrer.stop();
         }
         SegmentLogs logs = getStored().getLogs();
         if (logs.getRetainedBytes() > MAX_KEPT_MERGE_BYTES) {
@@ -184,6 +226,7 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
     /** The source is at a cut, so each of its panes becomes one group per key, whose position is the start of the pane. */
     @Override
     public void copyKeys(OperatorState source, KeyMapping keys) {
+        stopDeferring();
         var header = new ByteReader(source.getHeader());
         StoredPanes sourcePanes = createStoredPanes(source, header.readByte() != 0);
         emittedIndex = Math.max(emittedIndex, header.readVarint());
@@ -207,6 +250,7 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
     @Override
     public void markLiveKeys(BitSet keyIds) {
         table.getPanes().forEach(pane -> pane.markKeys(keyIds));
+        deferrer.markKeys(keyIds);
         for (KeyRange range : getStored().getRanges()) {
             range.panes.forEach(segment -> getStored().getLogs().markKeys(segment, keyIds));
         }
@@ -214,6 +258,7 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
 
     @Override
     public void importSnapshot(List<ByteSlice> snapshotAndDeltas, KeyFilter filter) {
+        stopDeferring();
         emittedIndex = Math.max(emittedIndex, new LegacySnapshots(table).importParts(snapshotAndDeltas, filter));
         bufferHasClosedPanes = true;
         limitBuffer();
@@ -221,7 +266,9 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
 
     @Override
     public long getRetainedBytes() {
-        return table.getRetainedBytes() + (assembler == null ? 0 : getStored().getRetainedBytes());
+        return table.getRetainedBytes()
+                + deferrer.getRetainedBytes()
+                + (assembler == null ? 0 : getStored().getRetainedBytes());
     }
 
     @Override
@@ -232,12 +279,14 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
 
     @Override
     public long getCacheBytes() {
-        return table.getRetainedBytes() + getStored().getRetainedBytes();
+        return table.getRetainedBytes()
+                + deferrer.getRetainedBytes()
+                + getStored().getRetainedBytes();
     }
 
     @Override
     public void clearCaches() {
-        if (bufferedResults.isEmpty()) {
+        if (phase != Phase.EMIT_BUFFER) {
             releaseBuffer();
         }
         getAssembler().clearCaches();
@@ -248,7 +297,9 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
     }
 
     private long measureWork() {
-        return getStored().getProcessedBytes() + resultCount * BYTES_PER_RESULT;
+        return getStored().getProcessedBytes()
+                + resultCount * BYTES_PER_RESULT
+                + deferrer.getLoadedRowCount() * BYTES_PER_DEFERRED_ROW;
     }
 
     /** Returns false if no further window with a row ends by {@code limitIndex}. One that is whole in the buffer is never stored. */
@@ -269,19 +320,39 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
         }
         emittedIndex = windowEndIndex;
         if (oldestIndex < storedIndex && getAssembler().hasSinglePanes()) {
-            bufferedResults.addAll(table.getOldestPane().listBatches());
+            phase = Phase.EMIT_BUFFER;
+            bufferedPane = table.getOldestPane();
+            bufferedResults.addAll(bufferedPane.listBatches());
         } else {
-            flushPanesBefore(windowEndIndex);
-            nextRange = getStored().findRangeFrom(0);
+            phase = Phase.FLUSH;
         }
         return true;
     }
 
+    private void continueWindow() {
+        if (phase == Phase.EMIT_BUFFER) {
+            emitNextBufferedBatch();
+        } else if (phase == Phase.EMIT_RANGES) {
+            emitNextRange();
+        } else if (!tryFlushPart(windowEndIndex)) {
+            phase = Phase.EMIT_RANGES;
+            nextRange = getStored().findRangeFrom(0);
+        }
+    }
+
     private void emitNextBufferedBatch() {
-        emittedAggregates = table.getAggregates();
-        emitGroups(bufferedResults.removeFirst());
-        if (bufferedResults.isEmpty()) {
+        if (!bufferedResults.isEmpty()) {
+            emittedAggregates = table.getAggregates();
+            emitGroups(bufferedResults.removeFirst());
+            return;
+        }
+        Objects.requireNonNull(bufferedPane).releaseGroups();
+        bufferedPane = deferrer.loadNextGroups(table.getOldestPane());
+        if (bufferedPane == null) {
             table.removePane(table.getOldestPane());
+            phase = Phase.IDLE;
+        } else {
+            bufferedResults.addAll(bufferedPane.listBatches());
         }
     }
 
@@ -291,6 +362,7 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
                 Objects.requireNonNull(getStored().findRangeFrom(Objects.requireNonNull(nextRange).firstKeyId));
         nextRange = getStored().findRangeFrom(range.firstKeyId + 1);
         if (nextRange == null) {
+            phase = Phase.IDLE;
             getAssembler().finishWindow();
         } else {
             getAssembler().prefetchRange(nextRange, windowEndIndex);
@@ -330,7 +402,7 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
     private void limitBuffer() {
         if (table.getRetainedBytes() > 2 * MAX_BUFFER_BYTES) {
             releaseBuffer();
-        } else if (table.countGroups() >= maxBufferedGroupCount) {
+        } else if (table.countGroups() >= maxBufferedGroupCount || deferrer.measureFullness(threadShareBytes) >= 2) {
             flushEarly();
         }
     }
@@ -338,32 +410,50 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
     private void releaseBuffer() {
         flushEarly();
         table.releaseMemory();
+        deferrer.releaseMemory();
+    }
+
+    private void stopDeferring() {
+        if (deferrer.isActive()) {
+            flushEarly();
+            deferrer.stop();
+        }
     }
 
     /** Flushes all panes, although earlier rows than some of theirs may still arrive. */
     private void flushEarly() {
         if (!table.isEmpty()) {
             bufferStart = null;
-            flushPanesBefore(Long.MAX_VALUE);
+            while (tryFlushPart(Long.MAX_VALUE)) {
+                // The caller cannot yield.
+            }
         }
     }
 
-    private void flushPanesBefore(long endIndex) {
+    /** Stores the groups of the oldest pane, or else some of its deferred rows. Returns false if no pane precedes {@code endIndex}. */
+    private boolean tryFlushPart(long endIndex) {
         if (bufferHasClosedPanes) {
             bufferHasClosedPanes = false;
             bufferStart = null;
             getStored().getRanges().forEach(getStored()::discardDerivedState);
         }
-        while (!table.isEmpty() && table.getOldestPane().getIndex() < endIndex) {
-            Pane pane = table.getOldestPane();
+        if (table.isEmpty() || table.getOldestPane().getIndex() >= endIndex) {
+            return false;
+        }
+        Pane pane = table.getOldestPane();
+        Pane part = pane.size() > 0 ? pane : deferrer.loadNextGroups(pane);
+        if (part == null) {
+            table.removePane(pane);
+        } else {
             getStored()
                     .addPane(
-                            pane,
+                            part,
                             bufferStart == null
                                     ? null
                                     : Position.max(bufferStart, table.getPaneStart(pane.getIndex())));
-            table.removePane(pane);
+            part.releaseGroups();
         }
+        return true;
     }
 
     private void fillBoundary(Vector target, int rowCount, long paneIndex) {

@@ -11,6 +11,7 @@
  *
  * Both operators keep their groups in a {@link io.bullpen.runtime.window.PaneTable}. A {@code RowGrouper} finds the
  * group of each input row. Behind a filter, a {@code SelectionGrouper} does so in the unfiltered batch instead, where
- * it shares most of that work with the panes of other filters.
+ * it shares most of that work with the panes of other filters. With many keys, a {@code RowDeferrer} keeps the rows of the rare ones in
+ * {@code DeferredRows} until the buffer is flushed.
  */
 package io.bullpen.runtime.window;

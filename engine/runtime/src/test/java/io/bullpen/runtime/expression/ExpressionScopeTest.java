@@ -215,8 +215,53 @@ class ExpressionScopeTest {
         }
     }
 
+    @Test
+    void decidesListsOfStringsWhileTheDictionaryGrowsAndIsReplaced() {
+        Random random = new Random(1);
+        ColumnReference column = new ColumnReference("name", SqlType.VARCHAR);
+        List<Expression> predicates = IntStream.range(0, 70)
+                .<Expression>mapToObj(index -> new Call(
+                        index % 2 == 0 ? ScalarFunction.IN : ScalarFunction.EQUAL,
+                        Stream.<Expression>concat(
+                                        Stream.of(column),
+                                        random.ints(index % 2 == 0 ? 5 : 1, 0, 900)
+                                                .mapToObj(number -> Literal.of("n" + number, SqlType.VARCHAR)))
+                                .toList(),
+                        SqlType.BOOLEAN))
+                .toList();
+        ScopeFixture names = new ScopeFixture(List.of(column));
+        Map<Integer, Object> errors = new HashMap<>();
+        List<RowFilter> filters = predicates.stream()
+                .map(predicate -> names.getScope().bindPredicate(predicate, errors::put))
+                .toList();
+        var evaluators = new Interpreter(List.of("name")).bindExpressions(predicates);
+
+        for (int valueCount : new int[] {30, 60, 700, 20, 40, 700, 20}) {
+            if (valueCount == 40) {
+                names.replaceDictionaries();
+            }
+            Object[][] rows = random.ints(valueCount, 0, 900)
+                    .mapToObj(number -> new Object[] {random.nextInt(8) == 0 ? null : "n" + number})
+                    .flatMap(row -> Collections.nCopies(random.nextInt(30) == 0 ? 150 : 1, row).stream())
+                    .toArray(Object[][]::new);
+            names.sendBatch(rows);
+            for (int i = 0; i < filters.size(); i++) {
+                RowMask mask = new RowMask();
+                mask.selectAll(rows.length);
+                filters.get(i).filterRows(mask);
+                for (int row = 0; row < rows.length; row++) {
+                    assertThat(mask.containsRow(row))
+                            .isEqualTo(Boolean.TRUE.equals(evaluators.get(i).evaluateRow(rows[row])));
+                }
+            }
+        }
+        assertThat(errors).isEmpty();
+    }
+
     @ParameterizedTest
-    @ValueSource(longs = {Long.MIN_VALUE, -20, 1L << 40, Long.MAX_VALUE - 39})
+    @ValueSource(
+            longs = {Long.MIN_VALUE, -20, Integer.MAX_VALUE - 50, Integer.MAX_VALUE - 20, 1L << 40, Long.MAX_VALUE - 39
+            })
     void decidesManyListsAndCloseThresholdsTogether(long lowestValue) {
         Random random = new Random(lowestValue);
         ColumnReference column = new ColumnReference("number", SqlType.BIGINT);

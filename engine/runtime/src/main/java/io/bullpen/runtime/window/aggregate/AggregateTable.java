@@ -123,6 +123,11 @@ public final class AggregateTable {
         return bindInput(InputKind.PARTIALS, binder);
     }
 
+    /** Returns an input of arguments, or of {@code partials}, that the caller reads itself. */
+    public VectorInput createVectorInput(boolean partials) {
+        return new BatchAdder(store, partials ? InputKind.PARTIALS : InputKind.VALUES, accumulators);
+    }
+
     public int allocateGroup() {
         return store.allocateGroup();
     }
@@ -262,6 +267,15 @@ public final class AggregateTable {
     public interface Input {
         /** Adds rows of the current batch to their groups. */
         void addRows(GroupedRows batch);
+    }
+
+    /** Input columns that are not bound. */
+    public interface VectorInput {
+        /** Returns the distinct inputs of all accumulators. */
+        List<Expression> getColumns();
+
+        /** Adds rows of {@code vectors}, which hold {@link #getColumns}. */
+        void addBatch(Vector[] vectors, GroupedRows batch);
     }
 
     /** Bound arguments. */

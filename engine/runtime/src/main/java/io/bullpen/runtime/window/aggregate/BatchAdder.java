@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Adds batches to a list of accumulators, and runs their {@link WordUpdate}s together in generated loops. The loops
  * handle only what the input has held so far, and are replaced at the first NULL or wide value of a column.
  */
-final class BatchAdder {
+final class BatchAdder implements AggregateTable.VectorInput {
     /** Keeps a loop small enough for the JIT compiler to inline every call. */
     private static final int MAX_UPDATES_PER_LOOP = 12;
 
@@ -43,13 +43,13 @@ final class BatchAdder {
         return batch -> adder.addBatch(partials, batch);
     }
 
-    /** Returns the distinct inputs of all accumulators. */
-    List<Expression> getColumns() {
+    @Override
+    public List<Expression> getColumns() {
         return columns;
     }
 
-    /** Adds rows of {@code vectors}, which hold {@link #getColumns}. */
-    void addBatch(Vector[] vectors, GroupedRows batch) {
+    @Override
+    public void addBatch(Vector[] vectors, GroupedRows batch) {
         prepareLoops(vectors);
         if (passes.length > 0) {
             store.prefetchGroups(batch.groups(), batch.size());

@@ -15,8 +15,10 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The set of an argument's values, as IDs. The lowest IDs are in {@link GroupBitmaps}, and only a group with others has an
@@ -38,7 +40,9 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
     private final KeyTable values;
     private final ValueIdCache cachedIds = new ValueIdCache();
 
-    private final byte[] idFlags = new byte[GroupBitmaps.ID_LIMIT];
+    /** Is null until a batch has long runs. */
+    private @Nullable NumberedIds numberedIds;
+
     private final Vector[] selectedValues;
     private final Vector[] decodedValues;
     private IntArrayList valueGroups = new IntArrayList();
@@ -85,11 +89,11 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
         }
         cachedIds.beginBatch(input);
         reserveBitmaps();
-        return runs.listKeptRows((group, rows, start, end) -> {
-            int missedEnd = cachedIds.flagIds(input.getWords(), rows, start, end, idFlags);
-            bitmaps.takeFlaggedIds(group, idFlags);
-            return missedEnd;
-        });
+        NumberedIds numbered = Objects.requireNonNullElseGet(numberedIds, NumberedIds::new);
+        numberedIds = numbered;
+        numbered.beginBatch(inputs[0].readValueNumbers());
+        return runs.listKeptRows((group, rows, start, end) ->
+                numbered.addRows(input.getWords(), rows, start, end, cachedIds, bitmaps, group));
     }
 
     @Override
@@ -187,6 +191,7 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
         listedIds.trim();
         values.clear();
         cachedIds.clear();
+        numberedIds = null;
         decodedValues[0] = new Vector(decodedValues[0].getType());
         decodedSet = new Vector(decodedSet.getType());
         valueGroups = new IntArrayList();
@@ -277,6 +282,7 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
         int[] usedIds = used.stream().toArray();
         values.retainKeys(usedIds, usedIds.length);
         cachedIds.clear();
+        numberedIds = null;
         objects.removeObjects(IntStream.range(0, idsByGroup.length).toArray(), idsByGroup.length);
         compactionSize = MIN_COMPACTION_SIZE + (long) idsByGroup.length;
         for (int group = 0; group < idsByGroup.length; group++) {

@@ -103,10 +103,12 @@ final class IntegerSumAccumulator implements Accumulator {
     @Override
     public GroupedRows reduceRuns(TileColumn[] inputs, MaskedRuns runs) {
         Limbs limbs = inputs[0].readLimbs();
+        int[] smallWords = limbs.getSmallWords();
         for (int run = 0; run < runs.size(); run++) {
             if (runs.hasRows(run)) {
                 int group = runs.getGroup(run);
-                long low = addWord(store.getWord(group, offset), runs.sumWords(run, limbs.getWords(0)), group);
+                long sum = smallWords == null ? runs.sumWords(run, limbs.getWords(0)) : runs.sumInts(run, smallWords);
+                long low = addWord(store.getWord(group, offset), sum, group);
                 for (int limb = 1; limb < limbs.getCount(); limb++) {
                     low = addShifted(low, runs.sumWords(run, limbs.getWords(limb)), limbs.getExponent(limb), group);
                 }

@@ -108,6 +108,10 @@ public final class MaskedRuns {
         return MaskKernels.sumWords(words, wordIndexes, bits, starts[run], starts[run + 1]);
     }
 
+    int sumInts(int run, int[] values) {
+        return MaskKernels.sumInts(values, wordIndexes, bits, starts[run], starts[run + 1]);
+    }
+
     long findExtreme(int run, long[] words, boolean minimum) {
         return MaskKernels.findExtreme(words, minimum ? -1 : 0, wordIndexes, bits, starts[run], starts[run + 1]);
     }

@@ -34,23 +34,6 @@ final class ValueIdCache {
         return words[slot] == word ? entries[slot] - 1 : -1;
     }
 
-    /**
-     * Sets the flag of the ID of each of {@code rows} in [start, end). Moves the rows without an ID to {@code start}, and returns their
-     * end. Unlike the update of a bitmap, the store of a flag does not wait for that of the previous row.
-     */
-    int flagIds(long[] values, int[] rows, int start, int end, byte[] flags) {
-        int missedEnd = start;
-        for (int i = start; i < end; i++) {
-            int id = findId(values[rows[i]]);
-            if (id >= 0) {
-                flags[id] = 1;
-            } else {
-                rows[missedEnd++] = rows[i];
-            }
-        }
-        return missedEnd;
-    }
-
     void putId(long word, int id) {
         words[getSlot(word)] = word;
         entries[getSlot(word)] = id + 1;
