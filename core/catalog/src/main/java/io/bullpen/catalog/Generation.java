@@ -89,6 +89,7 @@ public record Generation(
      * @param rowCounts the records that they and merged dataflows have committed
      * @param positionTopicId the ID of the dataflow's position topic, in which the generation commits. Null before the first
      *     generation, for a standby, and for a generation of formats 1 to 3, which committed in the shared one.
+     * @param resumption null if all shards are restored
      */
     public record Recovery(
             @Stored("generationNumber") int generationNumber,
@@ -101,7 +102,10 @@ public record Generation(
             RowCounts rowCounts,
 
             @Stored(value = "positionTopicId", defaultJson = "null") @Nullable
-            String positionTopicId) {
+            String positionTopicId,
+
+            @Stored(value = "resumption", defaultJson = "null") @Nullable
+            Resumption resumption) {
         public Recovery(
                 int generationNumber,
                 Checkpoint checkpoint,
@@ -109,7 +113,7 @@ public record Generation(
                 Map<Integer, Long> sideOutputOffsets,
                 Map<Integer, ReadPosition> readPositions,
                 RowCounts rowCounts) {
-            this(generationNumber, checkpoint, outputs, sideOutputOffsets, readPositions, rowCounts, null);
+            this(generationNumber, checkpoint, outputs, sideOutputOffsets, readPositions, rowCounts, null, null);
         }
 
         static Recovery ofStandby(int number, Checkpoint start) {
@@ -118,24 +122,59 @@ public record Generation(
 
         public Recovery withPositionTopicId(String topicId) {
             return new Recovery(
-                    generationNumber, checkpoint, outputs, sideOutputOffsets, readPositions, rowCounts, topicId);
+                    generationNumber,
+                    checkpoint,
+                    outputs,
+                    sideOutputOffsets,
+                    readPositions,
+                    rowCounts,
+                    topicId,
+                    resumption);
         }
 
-        Recovery withCheckpoint(Checkpoint later) {
+        public Recovery withResumption(@Nullable Resumption resumed) {
             return new Recovery(
-                    generationNumber, later, outputs, sideOutputOffsets, readPositions, rowCounts, positionTopicId);
+                    generationNumber,
+                    checkpoint,
+                    outputs,
+                    sideOutputOffsets,
+                    readPositions,
+                    rowCounts,
+                    positionTopicId,
+                    resumed);
+        }
+
+        public Resumption computeResumption() {
+            return resumption == null ? Resumption.ofCheckpoint(checkpoint.position()) : resumption;
+        }
+
+        public Recovery withCheckpoint(Checkpoint later) {
+            return new Recovery(
+                    generationNumber,
+                    later,
+                    outputs,
+                    sideOutputOffsets,
+                    readPositions,
+                    rowCounts,
+                    positionTopicId,
+                    resumption);
         }
 
         Recovery withRowCounts(RowCounts counts) {
             return new Recovery(
-                    generationNumber, checkpoint, outputs, sideOutputOffsets, readPositions, counts, positionTopicId);
+                    generationNumber,
+                    checkpoint,
+                    outputs,
+                    sideOutputOffsets,
+                    readPositions,
+                    counts,
+                    positionTopicId,
+                    resumption);
         }
 
-        /** Returns the furthest position that is committed beyond the checkpoint, or {@link Position#BEGINNING}. */
+        /** Returns the furthest position beyond the checkpoint that is committed or in resumed shards, or {@link Position#BEGINNING}. */
         public Position findReplayEnd() {
-            return outputs.positions().stream()
-                    .filter(position -> position.isAbove(checkpoint.position()))
-                    .reduce(Position.BEGINNING, Position::max);
+            return streamReachedPositions().reduce(Position.BEGINNING, Position::max);
         }
 
         /** Returns a time above all committed output and state, or {@code Long.MIN_VALUE} if there is none. */
@@ -143,10 +182,13 @@ public record Generation(
             long stateNanos = checkpoint.taskStates().isEmpty()
                     ? Long.MIN_VALUE
                     : checkpoint.position().roundUpToTime();
-            return outputs.positions().stream()
-                    .filter(position -> position.isAbove(checkpoint.position()))
-                    .mapToLong(Position::roundUpToTime)
-                    .reduce(stateNanos, Math::max);
+            return streamReachedPositions().mapToLong(Position::roundUpToTime).reduce(stateNanos, Math::max);
+        }
+
+        private Stream<Position> streamReachedPositions() {
+            return Stream.concat(
+                    outputs.positions().stream().filter(position -> position.isAbove(checkpoint.position())),
+                    Stream.ofNullable(resumption).map(Resumption::getEnd));
         }
     }
 
@@ -241,6 +283,10 @@ public record Generation(
     /** Returns this generation as it will be after its pending promotion, but with the same recovery. */
     public Generation assumePromotion() {
         return promoteReplicas(Replication.Replica::promoted, recovery);
+    }
+
+    public Generation withRecovery(Recovery start) {
+        return new Generation(number, active, tasks, start, standbys, lastNumber, writers, placement, replication);
     }
 
     public int countShards() {
@@ -369,16 +415,7 @@ public record Generation(
 
     Generation withAddedRows(RowCounts added) {
         RowCounts sums = RowCounts.sumCounts(List.of(recovery.rowCounts(), added), _ -> true);
-        return new Generation(
-                number,
-                active,
-                tasks,
-                recovery.withRowCounts(sums),
-                standbys,
-                lastNumber,
-                writers,
-                placement,
-                replication);
+        return withRecovery(recovery.withRowCounts(sums));
     }
 
     private Generation withReplication(Replication changed, List<Generation> newStandbys, int newLastNumber) {

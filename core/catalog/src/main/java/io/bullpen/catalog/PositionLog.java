@@ -281,7 +281,8 @@ public final class PositionLog {
                 sideOutputOffsets,
                 readPositions,
                 RowCounts.sumCounts(rowCounts, queryIds::contains),
-                inherited.positionTopicId());
+                inherited.positionTopicId(),
+                /* resumption= */ null);
     }
 
     static Progress decodeProgress(ByteSlice payload) {

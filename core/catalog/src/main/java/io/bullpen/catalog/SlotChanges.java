@@ -34,7 +34,19 @@ public record SlotChanges(
         return new SlotChanges(usable.size(), slotsByTask);
     }
 
-    List<Generation.TaskSlot> applyTo(List<Generation.TaskSlot> previous) {
+    /** Returns the changes to {@code previous} after which the tasks have exactly the slots {@code ordered}. */
+    public static SlotChanges computeOrderedChanges(
+            List<Generation.TaskSlot> previous, List<Generation.TaskSlot> ordered) {
+        Map<Integer, Generation.TaskSlot> slotsByTask = new TreeMap<>();
+        for (int task = 0; task < ordered.size(); task++) {
+            if (task >= previous.size() || !previous.get(task).equals(ordered.get(task))) {
+                slotsByTask.put(task, ordered.get(task));
+            }
+        }
+        return new SlotChanges(ordered.size(), slotsByTask);
+    }
+
+    public List<Generation.TaskSlot> applyTo(List<Generation.TaskSlot> previous) {
         return IntStream.range(0, taskCount)
                 .mapToObj(task -> Objects.requireNonNullElseGet(slotsByTask.get(task), () -> previous.get(task)))
                 .toList();

@@ -50,6 +50,11 @@ public final class DiskAccount {
         return working;
     }
 
+    /** Returns true if the last write has failed. */
+    boolean isFailing() {
+        return failing;
+    }
+
     void startTransfer(Runnable transfer) {
         transferExecutor.execute(transfer);
     }

@@ -59,6 +59,11 @@ public final class PageCache {
         return residentBytes.get();
     }
 
+    /** Returns true if the last attempt to evict a page has failed. */
+    public boolean isWriteFailing() {
+        return writeFailure != null;
+    }
+
     @Nullable
     IOException getWriteFailure() {
         return writeFailure;

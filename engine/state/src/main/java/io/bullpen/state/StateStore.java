@@ -105,10 +105,11 @@ public final class StateStore implements AutoCloseable {
         }
     }
 
-    /** Returns a thread's share of the disk's capacity. A failed disk must show before the cache is full, so it is tried early. */
+    /** Returns a thread's share of the disk's capacity. A failed disk must show before the cache is full, so it is tried early, and again until it works. */
     public long measureDiskShareBytes() {
-        if (cache.getResidentBytes() > cache.getLimitBytes() / 2
-                && !file.getDisk().isWorking()) {
+        if (file.getDisk().isFailing()
+                || (cache.getResidentBytes() > cache.getLimitBytes() / 2
+                        && !file.getDisk().isWorking())) {
             file.probeDisk();
         }
         return file.getDisk().measureThreadShareBytes();

@@ -119,6 +119,20 @@ public final class CheckpointStore {
         }
     }
 
+    /** Continues the checkpoints of {@code previous}, the last of which names {@code namedFiles} and may be unfinished. */
+    public void continueFrom(CheckpointStore previous, List<PageFile> namedFiles) {
+        // Even if this store's own scope has closed, its successor needs the files.
+        uploadQueue.getThread().execute(() -> {
+            previous.uploadScope.close();
+            pageUploader.continueFrom(previous.pageUploader, namedFiles);
+        });
+    }
+
+    /** Returns true if the state of a suspended query waits for the next checkpoint. */
+    public boolean hasQueryStates() {
+        return !queryStates.isEmpty();
+    }
+
     /** Continues as the active copy, whose predecessor has completed {@code last}. */
     public void takeOver(Checkpoint last) {
         discardQueryStates(last.position());

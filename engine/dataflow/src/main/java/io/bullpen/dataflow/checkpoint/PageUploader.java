@@ -61,6 +61,17 @@ final class PageUploader {
         this.writersPerPartition = writersPerPartition;
     }
 
+    /** Takes the files of {@code previous}, which has stopped. The pages of those {@code namedFiles} that it has not stored are written again. */
+    void continueFrom(PageUploader previous, List<PageFile> namedFiles) {
+        storedFiles = previous.storedFiles;
+        for (PageFile file : namedFiles) {
+            if (!storedFiles.containsKey(file)) {
+                file.retire();
+                file.releasePages();
+            }
+        }
+    }
+
     /** Lets the next manifest name a restored file. */
     void addStoredFile(PageFile file, StateFile stored) {
         scope.execute(() -> storedFiles.put(file, stored));

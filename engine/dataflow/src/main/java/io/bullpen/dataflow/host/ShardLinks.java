@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.host;
 
-import io.bullpen.dataflow.graph.TaskLocation;
 import io.bullpen.dataflow.protocol.ShardMessage;
 import io.bullpen.dataflow.protocol.TaskGrid;
 import io.bullpen.dataflow.protocol.TaskMessage;
@@ -29,6 +28,10 @@ public final class ShardLinks {
         return shard;
     }
 
+    public int getShardCount() {
+        return grid.taskCount();
+    }
+
     public boolean isRoot() {
         return shard == ROOT_SHARD;
     }
@@ -37,8 +40,8 @@ public final class ShardLinks {
         return childCount;
     }
 
-    public TaskLocation getLocation() {
-        return new TaskLocation(shard, grid.taskCount(), links::isLocalShard);
+    public boolean isLocalShard(int other) {
+        return links.isLocalShard(other);
     }
 
     /** Sends {@code message} to the first shard of this shard's row, which may be itself. */

@@ -54,7 +54,7 @@ public final class TaskLinks {
     }
 
     /** Returns true if a message to {@code shard} stays in the process: its task, and the one that relays it, run on this worker. */
-    boolean isLocalShard(int shard) {
+    public boolean isLocalShard(int shard) {
         int task = shards.getTask(shard);
         return runsOnThisWorker(task) && runsOnThisWorker(grid.findRelay(id.index(), grid.getColumn(task)));
     }

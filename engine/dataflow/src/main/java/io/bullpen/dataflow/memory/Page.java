@@ -3,12 +3,13 @@ package io.bullpen.dataflow.memory;
 import io.bullpen.data.ArrayPool;
 import io.bullpen.data.ByteSlice;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Immutable bytes in memory or on disk. They are freed when the last reference is released, or with their store. */
 public abstract class Page {
     private final int length;
-    private int referenceCount = 1;
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
 
     Page(int length) {
         this.length = length;
@@ -35,14 +36,42 @@ public abstract class Page {
         return bytes;
     }
 
+    /** Returns a page with the same bytes that holds no reference. It is valid for as long as the caller keeps its own. */
+    public final Page createView() {
+        return createView(() -> {});
+    }
+
+    /** Is {@link #createView()} with a listener for the release of the view. */
+    final Page createView(Runnable freeListener) {
+        Page owner = this;
+        return new Page(length) {
+            @Override
+            public ByteSlice takeBytes() {
+                ByteSlice bytes = owner.retain().takeBytes();
+                release();
+                return bytes;
+            }
+
+            @Override
+            ByteSlice readBytes(int start, int byteCount) {
+                return owner.readBytes(start, byteCount);
+            }
+
+            @Override
+            void freeBytes() {
+                freeListener.run();
+            }
+        };
+    }
+
     /** Adds a reference, and returns this page. */
     public final Page retain() {
-        referenceCount++;
+        referenceCount.incrementAndGet();
         return this;
     }
 
     public final void release() {
-        if (--referenceCount == 0) {
+        if (referenceCount.decrementAndGet() == 0) {
             freeBytes();
         }
     }
@@ -55,7 +84,7 @@ public abstract class Page {
         private final Runnable freeListener;
         private @Nullable ByteSlice bytes;
 
-        private ArrayPool pool;
+        private volatile ArrayPool pool;
 
         MemoryPage(ByteSlice bytes, ArrayPool pool, Runnable freeListener) {
             super(bytes.length());

@@ -9,7 +9,12 @@ import io.bullpen.state.SpillFile;
 import io.bullpen.state.StateStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The byte sequences that wait in one shard, and its {@link StateStore}. Any thread may add and release pages. */
 public final class PageStore implements AutoCloseable {
@@ -20,14 +25,22 @@ public final class PageStore implements AutoCloseable {
     private final ArrayPool arrayPool;
     private final StateStore store;
     private final SpillFile file;
-    private final AtomicLong memoryBytes = new AtomicLong();
+    private final AtomicLong memoryBytes;
+    /** The pages of a child that have not been released, or null if this store is no child. */
+    private final @Nullable Set<Page> childPages;
 
     public PageStore(MemoryAccount memory, DiskAccount disk) {
         this(new StateStore(memory, disk));
     }
 
     private PageStore(StateStore store) {
+        this(store, new AtomicLong(), null);
+    }
+
+    private PageStore(StateStore store, AtomicLong memoryBytes, @Nullable Set<Page> childPages) {
         this.store = store;
+        this.memoryBytes = memoryBytes;
+        this.childPages = childPages;
         reservation = store.getReservation();
         arrayPool = store.getArrayPool();
         file = store.getFile();
@@ -36,6 +49,11 @@ public final class PageStore implements AutoCloseable {
     /** Returns a store with an account of its own, which is never overdrawn. */
     public static PageStore createUnlimited() {
         return new PageStore(StateStore.createUnlimited());
+    }
+
+    /** Returns a store that draws on this one, and whose {@link #close} frees only the pages that were added to it. */
+    public PageStore openChild() {
+        return new PageStore(store, memoryBytes, Collections.synchronizedSet(new LinkedHashSet<>()));
     }
 
     public StateStore getStateStore() {
@@ -81,7 +99,17 @@ public final class PageStore implements AutoCloseable {
                 (long) (reservation.getThreadShareBytes() * reservation.getAvailableFraction()) / GUARANTEED_DIVISOR;
         boolean granted = memoryBytes.get() + capacity <= guaranteedBytes
                 || reservation.getFreeBytes() >= capacity + guaranteedBytes;
-        return granted ? createMemoryPage(bytes, capacity, pool) : addColdPage(bytes);
+        Page page = granted ? createMemoryPage(bytes, capacity, pool) : addColdPage(bytes);
+        return childPages == null ? page : trackPage(page, childPages);
+    }
+
+    private static Page trackPage(Page page, Set<Page> tracked) {
+        tracked.add(page);
+        return page.createView(() -> {
+            if (tracked.remove(page)) {
+                page.release();
+            }
+        });
     }
 
     /**
@@ -107,7 +135,11 @@ public final class PageStore implements AutoCloseable {
 
     @Override
     public void close() {
-        store.close();
+        if (childPages == null) {
+            store.close();
+        } else {
+            List.copyOf(childPages).stream().filter(childPages::remove).forEach(Page::release);
+        }
     }
 
     private Page createMemoryPage(ByteSlice bytes, int capacity, ArrayPool pool) {

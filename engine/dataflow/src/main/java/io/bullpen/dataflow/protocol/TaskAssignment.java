@@ -3,6 +3,7 @@ package io.bullpen.dataflow.protocol;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.Resumption;
 import java.util.List;
 import java.util.Objects;
 
@@ -10,6 +11,10 @@ import java.util.Objects;
 public record TaskAssignment(TaskId id, DataflowEntry dataflow) {
     public Generation getGeneration() {
         return Objects.requireNonNull(dataflow.generation());
+    }
+
+    public Resumption getResumption() {
+        return getGeneration().recovery().computeResumption();
     }
 
     public int getTaskCount() {

@@ -3,7 +3,7 @@ package io.bullpen.dataflow.protocol;
 import io.bullpen.data.Position;
 import java.util.List;
 
-/** A message between two tasks of one generation. Steps are numbered from 1. */
+/** A message between two tasks of one generation. Steps are numbered from 1, or continue the numbers of a {@link Resumption}. */
 public sealed interface TaskMessage {
     /** Asks a task that started before its parent to repeat its {@link Progress}. */
     record ProgressRequest() implements TaskMessage {}
@@ -59,6 +59,8 @@ public sealed interface TaskMessage {
      * @param tableChange true if the next step may join another version of a reference table
      * @param backlogged true if the step has a whole row budget, which was waiting for it
      * @param nextRowBudget the rows per reader for the step after this one
+     * @param lastCheckpoint the position of the last complete checkpoint
+     * @param committed the position up to which all tasks have committed their output
      */
     record StepStart(
             long step,
@@ -68,8 +70,15 @@ public sealed interface TaskMessage {
             boolean planChange,
             boolean tableChange,
             boolean backlogged,
-            int nextRowBudget)
+            int nextRowBudget,
+            Position lastCheckpoint,
+            Position committed)
             implements TaskMessage {
+        /** Returns true if no partial aggregate remains in a shard after the step. */
+        public boolean isCut() {
+            return checkpoint || planChange || tableChange;
+        }
+
         /** Returns true if a checkpoint or a statement waits for the step's commit, or a backlog has delayed its rows. */
         public boolean isUrgent() {
             return checkpoint || planChange || backlogged;

@@ -71,6 +71,10 @@ final class PackedRows {
         return log.getLiveBytes();
     }
 
+    void close() {
+        space.close();
+    }
+
     long getIndexBytes() {
         return blocks.size() * BLOCK_INDEX_BYTES;
     }

@@ -219,6 +219,11 @@ public final class RowBuffer {
         return closedBytes + openChunk.getByteCount() + packedRows.getIndexBytes();
     }
 
+    /** Frees the packed rows. */
+    void close() {
+        packedRows.close();
+    }
+
     public long getSpilledBytes() {
         return packedRows.getLogBytes();
     }

@@ -105,6 +105,11 @@ public final class SourceReaders {
         return buffers.stream().mapToLong(RowBuffer::getBufferedBytes).sum();
     }
 
+    /** Frees the pages of the buffers, from which no step takes rows any more. */
+    public void closeBuffers() {
+        buffers.forEach(RowBuffer::close);
+    }
+
     public long getSpilledBytes() {
         return buffers.stream().mapToLong(RowBuffer::getSpilledBytes).sum();
     }

@@ -79,6 +79,12 @@ public final class GraphSwitcher {
         pendingRestores.add(next -> filesByTask.forEach(next::restoreState));
     }
 
+    /** Continues with the operators of the previous generation. */
+    void resumeGraph(TaskGraph resumed) {
+        graph = resumed;
+        phase = Phase.CURRENT;
+    }
+
     void markOutdated() {
         phase = Phase.OUTDATED;
     }

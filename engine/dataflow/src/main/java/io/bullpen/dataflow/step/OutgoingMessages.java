@@ -45,6 +45,14 @@ final class OutgoingMessages {
         byteCount += chunk.records().getLength();
     }
 
+    /** Releases the chunks that have not been sent. */
+    void releaseChunks() {
+        localChunks.forEach(chunk -> chunk.records().release());
+        chunksByWriter
+                .values()
+                .forEach(chunks -> chunks.forEach(chunk -> chunk.records().release()));
+    }
+
     int getSender() {
         return sender;
     }

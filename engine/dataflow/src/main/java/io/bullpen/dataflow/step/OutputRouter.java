@@ -55,8 +55,14 @@ public final class OutputRouter {
         this.committed = committed;
     }
 
-    /** Returns what this shard has to send of {@code output}, of the step up to {@code end}. */
-    OutgoingMessages routeOutput(TaskGraph.StageOutput output, Position end, Catalog catalog) {
+    /** Sees each chunk that is to be written, and returns the one to pass on. */
+    interface ChunkRecorder {
+        PagedChunk recordChunk(PagedChunk chunk, boolean hasLocalWriter);
+    }
+
+    /** Returns what this shard has to send of {@code output}, of the step up to {@code end}. The chunks of a {@code repeated} output have been routed before. */
+    OutgoingMessages routeOutput(
+            TaskGraph.StageOutput output, Position end, Catalog catalog, boolean repeated, ChunkRecorder recorder) {
         if (writersByQuery.size() > catalog.queries().size()) {
             writersByQuery.keySet().retainAll(catalog.queries().keySet());
             policiesByQuery.keySet().retainAll(catalog.queries().keySet());
@@ -74,10 +80,12 @@ public final class OutputRouter {
                             || catalog.isCompletedBefore(failure.get(), entry))) {
                 int writer = getWriters(entry.query())[chunk.output() - StandingQuery.ERROR_OUTPUT];
                 if (shards.getTask(writer) == shards.getTask(shard)) {
-                    outgoing.addLocalChunk(chunk);
+                    outgoing.addLocalChunk(recorder.recordChunk(chunk, /* hasLocalWriter= */ true));
                 } else {
                     outgoing.addChunk(
-                            writer, compressChunk(chunk), chunk.records().getLength());
+                            writer,
+                            recorder.recordChunk(repeated ? chunk : compressChunk(chunk), /* hasLocalWriter= */ false),
+                            chunk.records().getLength());
                 }
             } else {
                 chunk.records().release();

@@ -11,6 +11,7 @@ import io.bullpen.runtime.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,13 +35,13 @@ final class PendingStep {
     /** The output of the stage that has started last, from its completion until it is passed on. */
     private TaskGraph.@Nullable StageOutput output;
 
+    /** The result of the stage that has started last, or null if that is taken from the log. */
+    private @Nullable CompletableFuture<TaskGraph.StageOutput> computation;
+
     PendingStep(TaskMessage.StepStart announcement, Position start, CompletableFuture<Void> outputCommitted) {
         this.outputCommitted = outputCommitted;
         this.announcement = announcement;
-        interval = new Step(
-                start,
-                announcement.end(),
-                announcement.checkpoint() || announcement.planChange() || announcement.tableChange());
+        interval = new Step(start, announcement.end(), announcement.isCut());
     }
 
     TaskMessage.StepStart getAnnouncement() {
@@ -93,6 +94,15 @@ final class PendingStep {
         return inputs;
     }
 
+    void setComputation(@Nullable CompletableFuture<TaskGraph.StageOutput> started) {
+        computation = started;
+    }
+
+    /** Returns the result of a stage that the graph has started, and whose output has not been passed on. */
+    Optional<CompletableFuture<TaskGraph.StageOutput>> findComputation() {
+        return Optional.ofNullable(computation);
+    }
+
     void setOutput(TaskGraph.StageOutput newOutput) {
         output = newOutput;
     }
@@ -105,12 +115,17 @@ final class PendingStep {
     TaskGraph.StageOutput takeOutput() {
         TaskGraph.StageOutput taken = Objects.requireNonNull(output);
         output = null;
+        computation = null;
         finishedCount++;
         return taken;
     }
 
     void addState(CompletableFuture<PageList> section) {
         stateSections.add(section);
+    }
+
+    List<CompletableFuture<PageList>> listStateSections() {
+        return List.copyOf(stateSections);
     }
 
     boolean isStateWritten() {

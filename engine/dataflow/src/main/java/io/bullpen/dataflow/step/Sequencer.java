@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.Resumption;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointTimer;
 import io.bullpen.dataflow.protocol.TaskMessage;
@@ -40,6 +41,9 @@ public final class Sequencer {
     private final NavigableSet<Position> committedPositions = new TreeSet<>();
     private final RowBudget rowBudget;
     private final SpanBudget spanBudget;
+
+    private final CheckpointTimer timer;
+    private final Resumption resumption;
 
     private SequencerRole role;
     private long catalogVersion;
@@ -91,7 +95,14 @@ public final class Sequencer {
         Generation generation = Objects.requireNonNull(dataflow.generation());
         role = generation.active() ? new SequencerRole.Active() : new SequencerRole.Following(new TreeSet<>());
         Generation.Recovery recovery = generation.recovery();
-        lastEnd = recovery.checkpoint().position();
+        this.timer = timer;
+        resumption = recovery.computeResumption();
+        lastStep = resumption.startStep();
+        lastEnd = resumption.getStart();
+        hasOpenPanes = !resumption.getStep(lastStep).cut();
+        // A restored shard builds its graph for the first repeated step.
+        needsGraph = resumption.getLastStep() == 0;
+        lastBuildStep = needsGraph ? 0 : Math.min(lastStep + 1, resumption.getLastStep());
         nextStepMillis = scope.getElapsedMillis();
         committedPositions.addAll(recovery.outputs().positions());
     }
@@ -103,7 +114,10 @@ public final class Sequencer {
     }
 
     public void onCatalog(Catalog catalog) {
-        planOutdated |= lastStep > 0 && cuts.hasOtherPlanAt(lastEnd, catalog);
+        // Resumed shards have their graphs before the first announcement.
+        planOutdated |= (lastStep > 0 || resumption.getLastStep() > 0)
+                && catalogVersion > 0
+                && cuts.hasOtherPlanAt(Position.max(lastEnd, resumption.getEnd()), catalog);
         catalogVersion = catalog.version();
         cuts.onCatalog(catalog);
         List<QueryEntry> entries = catalog.listQueries(dataflow.id());
@@ -169,6 +183,10 @@ public final class Sequencer {
     }
 
     private void tryStartStep() {
+        if (lastStep < resumption.getLastStep()) {
+            repeatSteps();
+            return;
+        }
         if (catalogVersion <= heldVersion
                 || progress == null
                 || progress.announcedStep() < lastStep
@@ -201,6 +219,27 @@ public final class Sequencer {
         } else if (backlogged || (active ? isStepDue(limit) : limit.equals(boundary))) {
             // Rounding up could pass a position that was committed inside a timestamp before a RANGE frame existed.
             startStep(Position.min(alignToTimestamp(limit), boundary), backlogged);
+        }
+    }
+
+    /** Announces the steps of the previous generation again. Each shard waits for its own readers, and no cut can precede their ends. */
+    private void repeatSteps() {
+        while (progress != null
+                && lastStep < Math.min(resumption.getLastStep(), progress.creditedStep() + STEP_CREDITS)) {
+            Resumption.StepEnd step = resumption.getStep(++lastStep);
+            lastEnd = step.end();
+            hasOpenPanes = !step.cut();
+            announcer.accept(new TaskMessage.StepStart(
+                    lastStep,
+                    lastEnd,
+                    catalogVersion,
+                    /* checkpoint= */ false,
+                    /* planChange= */ false,
+                    /* tableChange= */ step.cut(),
+                    /* backlogged= */ true,
+                    rowBudget.startStep(lastStep, /* full= */ false),
+                    timer.getCompletePosition(),
+                    progress.committed()));
         }
     }
 
@@ -262,7 +301,9 @@ public final class Sequencer {
                 planChange,
                 tableChange,
                 full && !waitedForRows,
-                nextRowBudget));
+                nextRowBudget,
+                timer.getCompletePosition(),
+                Objects.requireNonNull(progress).committed()));
         waitedForRows = false;
         hasOpenPanes = !checkpoint && !planChange && !tableChange;
     }

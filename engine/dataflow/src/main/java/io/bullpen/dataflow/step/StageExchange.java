@@ -79,13 +79,15 @@ public final class StageExchange {
         }
     }
 
-    /** {@code progressListener} runs after each finished step. {@code stopListener} takes the reason and the ID of a stopped query. */
+    /** The first step follows {@code startStep}. {@code progressListener} runs after each finished step. {@code stopListener} takes the reason and the ID of a stopped query. */
     public StageExchange(
             TaskLinks links,
             Scope scope,
             TaskSink sink,
+            long startStep,
             Runnable progressListener,
             ObjIntConsumer<String> stopListener) {
+        finishedStep = startStep;
         this.stopListener = stopListener;
         this.scope = scope;
         this.sink = sink;

@@ -2,6 +2,7 @@ package io.bullpen.dataflow.step;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.Resumption;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointStore;
@@ -11,6 +12,7 @@ import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.host.ShardLinks;
 import io.bullpen.dataflow.memory.PageList;
+import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.CheckpointPart;
 import io.bullpen.dataflow.protocol.ShardMessage;
 import io.bullpen.dataflow.protocol.TaskCounters;
@@ -18,13 +20,19 @@ import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.source.SourceReaders;
 import io.bullpen.environment.Scope;
+import io.bullpen.state.PageFile;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +55,8 @@ public final class StepRunner {
     private final OutputRouter outputRouter;
     private final StageExchange exchange;
     private final Runnable progressListener;
+    private final Resumption resumption;
+    private final StageLog log;
     private final SequencedMap<Long, PendingStep> pendingSteps = new LinkedHashMap<>();
     private Catalog catalog = Catalog.EMPTY;
 
@@ -58,6 +68,15 @@ public final class StepRunner {
     private long finishedStep;
     private long busyNanos;
 
+    /** What the previous generation has left, or null if the shard is restored. */
+    private final @Nullable SuspendedGraph resumed;
+    /** The plan of repeated steps is that of the first catalog, even if a query fails at the checkpoint meanwhile. */
+    private @Nullable Catalog firstCatalog;
+
+    private long lastPlanChangeStep;
+    private Position released = Position.BEGINNING;
+    private List<PageFile> checkpointFiles = List.of();
+
     public StepRunner(
             ShardLinks links,
             Scope scope,
@@ -67,7 +86,13 @@ public final class StepRunner {
             OutputRouter outputRouter,
             StageExchange exchange,
             CheckpointStore store,
+            Resumption resumption,
+            @Nullable SuspendedGraph resumed,
+            PageStore pages,
             Runnable progressListener) {
+        this.resumption = resumption;
+        this.resumed = resumed;
+        log = resumed == null ? new StageLog(pages, resumption.startStep()) : resumed.log();
         this.outputRouter = outputRouter;
         this.progressListener = progressListener;
         this.links = links;
@@ -81,12 +106,72 @@ public final class StepRunner {
 
     /** Must precede the first step. */
     public void restoreCheckpoint(Checkpoint checkpoint, List<StoredState> filesByTask) {
-        announcedEnd = checkpoint.position();
+        announcedEnd = resumption.getStart();
+        finishedStep = resumption.startStep();
         finishedReplayPoints = links.isRoot() ? checkpoint.replayPoints() : List.of();
         graphs.addState(filesByTask);
+        if (resumed != null) {
+            graphs.resumeGraph(resumed.graph());
+            log.resumeAfter(finishedStep);
+            lastPlanChangeStep = resumed.loggedStep();
+            released = resumed.released();
+        }
+    }
+
+    /** Lets the log forget the steps up to {@code lastStep}, which no later generation repeats. */
+    public void discardSteps(long lastStep) {
+        log.discardSteps(lastStep);
+    }
+
+    /** Starts a repeated step whose rows the readers have just reached. */
+    public void onReadProgress() {
+        if (finishedStep < resumption.getLastStep()) {
+            readers.onStepAnnounced(announcedEnd);
+            scope.execute(this::advanceSteps);
+        }
+    }
+
+    /** Follows the end of the scope. It adds the running stages to the log, on {@code thread}, unless the plan is about to change. */
+    public CompletableFuture<Optional<SuspendedGraph>> suspendGraph(Executor thread) {
+        if (!graphs.isCurrent() || lastPlanChangeStep > finishedStep || store.hasQueryStates()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        List<CompletableFuture<?>> running = new ArrayList<>();
+        for (PendingStep step : pendingSteps.values()) {
+            step.findComputation().ifPresent(running::add);
+            running.addAll(step.listStateSections());
+        }
+        return CompletableFuture.allOf(running.toArray(CompletableFuture[]::new))
+                .thenApplyAsync(_ -> Optional.of(logRunningStages()), thread);
+    }
+
+    private SuspendedGraph logRunningStages() {
+        long consumedStep = Math.max(finishedStep, resumed == null ? 0 : resumed.consumedStep());
+        for (PendingStep step : pendingSteps.values()) {
+            step.findComputation()
+                    .ifPresent(output -> routeOutput(
+                                    step, step.countFinishedStages(), output.join(), /* repeated= */ false)
+                            .releaseChunks());
+            if (step.countStartedStages() == getGraph().getStageCount()) {
+                consumedStep = Math.max(consumedStep, step.getAnnouncement().step());
+            }
+            if (!step.listStateSections().isEmpty()) {
+                checkpointFiles = step.takeState().listPageFiles();
+            }
+        }
+        return new SuspendedGraph(
+                getGraph(),
+                log,
+                Math.max(log.getLoggedStep(), lastPlanChangeStep),
+                consumedStep,
+                released,
+                checkpointFiles);
     }
 
     public void onCatalog(Catalog newCatalog) {
+        if (catalog.equals(Catalog.EMPTY) && finishedStep < resumption.getLastStep() && resumed == null) {
+            firstCatalog = newCatalog;
+        }
         catalog = newCatalog;
         advanceSteps();
     }
@@ -95,6 +180,9 @@ public final class StepRunner {
     public void onStepStart(TaskMessage.StepStart start, CompletableFuture<Void> outputCommitted) {
         pendingSteps.put(start.step(), new PendingStep(start, announcedEnd, outputCommitted));
         announcedEnd = start.end();
+        lastPlanChangeStep = start.planChange() ? start.step() : lastPlanChangeStep;
+        log.onProgress(start.step() - Sequencer.STEP_CREDITS, start.committed());
+        scope.whenDone(outputCommitted, _ -> log.releaseSharedChunks(start.step()));
         advanceSteps();
     }
 
@@ -132,7 +220,7 @@ public final class StepRunner {
             if (step.hasOutput() && step.countFinishedStages() < finishedLimit) {
                 finishStage(step);
             }
-            if (step.hasAllInputs() && step.countStartedStages() < startedLimit) {
+            if (step.hasAllInputs() && step.countStartedStages() < startedLimit && hasSourceRows(step)) {
                 startStage(step);
             }
             if (step.getAnnouncement().step() == finishedStep + 1
@@ -148,19 +236,47 @@ public final class StepRunner {
         }
     }
 
+    /** The sequencer repeats a step without waiting for the readers. */
+    private boolean hasSourceRows(PendingStep step) {
+        long number = step.getAnnouncement().step();
+        return number > resumption.getLastStep()
+                || step.countStartedStages() > 0
+                || log.hasStage(number, 0)
+                || !step.getInterval().end().isAbove(Position.atTime(readers.getWatermarkNanos()));
+    }
+
     private boolean tryPrepareGraph(PendingStep step) {
         Position start = step.getInterval().start();
-        if (graphs.isCurrent() || start.equals(step.getInterval().end())) {
+        if (graphs.isCurrent()
+                || (start.equals(step.getInterval().end()) && graphs.findGraph().isPresent())) {
             return true;
         }
         long startNanos = scope.getElapsedNanos();
         boolean switched = step.getAnnouncement().step() == finishedStep + 1
-                && graphs.trySwitchGraph(catalog, start, finishedReplayPoints, this::advanceSteps);
+                && graphs.trySwitchGraph(
+                        Objects.requireNonNullElse(firstCatalog, catalog),
+                        start,
+                        finishedReplayPoints,
+                        this::advanceSteps);
+        firstCatalog = switched ? null : firstCatalog;
         addBusyTime(scope.getElapsedNanos() - startNanos);
         return switched;
     }
 
     private void startStage(PendingStep step) {
+        long number = step.getAnnouncement().step();
+        int stage = step.countStartedStages();
+        if (!log.hasStage(number, stage)) {
+            computeStage(step);
+            return;
+        }
+        var _ = step.takeStageInputs();
+        step.setReplayPoints(log.getReplayPoints(number));
+        step.setOutput(new TaskGraph.StageOutput(List.of(), List.of(), 0, 0));
+        scope.execute(this::advanceSteps);
+    }
+
+    private void computeStage(PendingStep step) {
         TaskGraph graph = getGraph();
         graph.setTimingClock(step.getAnnouncement().step() % STEPS_PER_TIMED_STEP == 0 ? scope : null);
         int stage = step.countStartedStages();
@@ -173,6 +289,8 @@ public final class StepRunner {
         CompletableFuture<TaskGraph.StageOutput> output = stage == 0
                 ? graph.startSourceStage(step.getInterval(), () -> releaseRows(step))
                 : graph.startStage(stage, step.getInterval(), inputs);
+        step.setComputation(output);
+        released = Position.max(released, step.getInterval().end());
         scope.whenDone(output, finished -> {
             step.setOutput(finished);
             advanceSteps();
@@ -198,7 +316,11 @@ public final class StepRunner {
     private void finishStage(PendingStep step) {
         long stepNumber = step.getAnnouncement().step();
         int stage = step.countFinishedStages();
-        TaskGraph.StageOutput output = step.takeOutput();
+        boolean repeated = step.findComputation().isEmpty();
+        TaskGraph.StageOutput computed = step.takeOutput();
+        TaskGraph.StageOutput output = repeated
+                ? log.takeOutput(stepNumber, stage, links.getShardCount(), receiver -> needsInput(receiver, stepNumber))
+                : computed;
         exchange.getHistory().addWork(stepNumber, stage, output.busyNanos(), output.computedRowCount());
         counters.addAmount(TaskMetric.COMPUTED_ROWS, output.computedRowCount());
         addBusyTime(output.busyNanos());
@@ -206,7 +328,7 @@ public final class StepRunner {
                 stepNumber,
                 stage,
                 /* lastStage= */ stage + 1 == getGraph().getStageCount(),
-                outputRouter.routeOutput(output, step.getInterval().end(), catalog));
+                routeOutput(step, stage, output, repeated));
         LOGGER.debug(
                 "shard={} step={} step_end={} checkpoint={} stage={} start={} end={}",
                 links.getShard(),
@@ -216,6 +338,29 @@ public final class StepRunner {
                 stage,
                 scope.getEpochMillis() - TimeUnit.NANOSECONDS.toMillis(output.busyNanos()),
                 scope.getEpochMillis());
+    }
+
+    private OutgoingMessages routeOutput(PendingStep step, int stage, TaskGraph.StageOutput output, boolean repeated) {
+        long number = step.getAnnouncement().step();
+        if (!repeated) {
+            log.addStage(step, output.messages(), links::isLocalShard);
+        }
+        List<StageMessage> messages = number > resumption.getLastStep()
+                ? output.messages()
+                : IntStream.range(0, output.messages().size())
+                        .mapToObj(receiver ->
+                                needsInput(receiver, number) ? output.messages().get(receiver) : StageMessage.EMPTY)
+                        .toList();
+        return outputRouter.routeOutput(
+                new TaskGraph.StageOutput(messages, output.chunks(), output.computedRowCount(), output.busyNanos()),
+                step.getInterval().end(),
+                catalog,
+                repeated,
+                (chunk, hasLocalWriter) -> log.addChunk(number, stage, chunk, hasLocalWriter));
+    }
+
+    private boolean needsInput(int shard, long step) {
+        return step > resumption.getConsumedStep(shard);
     }
 
     private void addBusyTime(long nanos) {
@@ -242,8 +387,10 @@ public final class StepRunner {
 
     private void reportCheckpoint(PendingStep step) {
         List<SourcePoint> replayPoints = step.getReplayPoints();
+        PageList state = step.takeState();
+        checkpointFiles = state.listPageFiles();
         scope.whenDone(
-                store.writeFile(finishedStep, step.takeState()),
+                store.writeFile(finishedStep, state),
                 files -> links.sendToRowStart(CheckpointPart.ofShard(replayPoints, files)));
         scope.whenDone(step.getOutputCommitted(), _ -> links.sendToRowStart(new ShardMessage.OutputCommitted()));
     }

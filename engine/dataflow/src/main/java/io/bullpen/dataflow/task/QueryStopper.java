@@ -43,8 +43,8 @@ final class QueryStopper {
 
     private final TaskId task;
     private final Scope scope;
-    private final StoppedQueries stopped = new StoppedQueries();
-    private final OperatorSampler sampler = new OperatorSampler();
+    private final StoppedQueries stopped;
+    private final OperatorSampler sampler;
     private final OverloadDetector detector;
     private final SortedMap<Integer, QueryStop> pendingStops = new TreeMap<>();
     private final Set<Integer> receivedIds = new HashSet<>();
@@ -53,19 +53,13 @@ final class QueryStopper {
     private long finishedStep;
     private long computedRowCount;
 
-    QueryStopper(TaskId task, Scope scope, TaskSettings settings) {
+    QueryStopper(TaskId task, Scope scope, TaskSettings settings, GraphResources resources) {
+        stopped = resources.stoppedQueries();
+        sampler = resources.sampler();
         this.task = task;
         this.scope = scope;
         detector = new OverloadDetector(
                 Math.max(MIN_LATE_MILLIS, settings.latencyTargetMillis() / 2) - FIRST_SAMPLE_MILLIS);
-    }
-
-    StoppedQueries getStoppedQueries() {
-        return stopped;
-    }
-
-    OperatorSampler getSampler() {
-        return sampler;
     }
 
     boolean hasPendingStops() {

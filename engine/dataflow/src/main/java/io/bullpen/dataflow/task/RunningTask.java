@@ -31,9 +31,9 @@ import io.bullpen.dataflow.step.ProgressReporter;
 import io.bullpen.dataflow.step.Sequencer;
 import io.bullpen.dataflow.step.StageExchange;
 import io.bullpen.dataflow.step.StepPublisher;
+import io.bullpen.dataflow.step.StepRecorder;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
-import io.bullpen.exchange.ExchangeResources;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,6 +66,7 @@ final class RunningTask {
     private final SortedMap<Integer, ReadProgress> readProgressByShard = new TreeMap<>();
     private final @Nullable Sequencer sequencer;
     private final StepPublisher publisher;
+    private final StepRecorder recorder;
     private final ProgressReporter reporter;
     private final QueryStopper stopper;
     private final Consumer<WriterStatus> writerListener;
@@ -82,18 +83,22 @@ final class RunningTask {
             TaskHost host,
             Scope scope,
             OutputWriters outputWriters,
-            List<ShardActor> actors,
+            TaskShards taskShards,
             IntFunction<CompletableFuture<OutputWriters>> writerOpener,
             Consumer<WriterStatus> writerListener) {
         this.task = task;
+        List<ShardActor> actors = taskShards.listActors();
+        recorder = taskShards.getRecorder();
+        announcedStep = task.getResumption().startStep();
+        creditedStep = announcedStep;
         this.scope = scope;
         this.writerListener = writerListener;
         TaskSettings settings = host.getSettings();
-        stopper = new QueryStopper(task.id(), scope, settings);
+        stopper = new QueryStopper(task.id(), scope, settings, taskShards.getResources());
         links = new TaskLinks(task.id(), task.getGeneration(), host);
         int stepIntervalMillis = settings.computeStepIntervalMillis(task.getTaskCount());
         long maxStepBytes = settings.maxStepBytes() * actors.size();
-        Position start = task.getCheckpoint().position();
+        Position start = task.getResumption().getStart();
         sink = new TransactionalSink(
                 task.id(),
                 host.getNamespace(),
@@ -124,8 +129,8 @@ final class RunningTask {
                 ? null
                 : new StandbySink(sink, scope, start, MAX_HELD_STEPS * maxStepBytes);
         output = standbySink == null ? sink : standbySink;
-        exchange = new StageExchange(links, scope, output, this::onProgress, this::onQueryStop);
-        CheckpointTimer timer = new CheckpointTimer(scope, start);
+        exchange = new StageExchange(links, scope, output, announcedStep, this::onProgress, this::onQueryStop);
+        CheckpointTimer timer = new CheckpointTimer(scope, task.getCheckpoint().position());
         parts = new TaskParts(
                 host,
                 scope,
@@ -135,9 +140,7 @@ final class RunningTask {
                 () -> outputFull,
                 this::updateCredit,
                 exchange,
-                new ExchangeResources(),
                 timer,
-                stopper,
                 this::onReadProgress);
         for (ShardActor actor : actors) {
             shards.put(actor.getIndex(), actor);
@@ -220,7 +223,9 @@ final class RunningTask {
                 CompletableFuture<Void> outputCommitted = exchange.openStep(start);
                 stopper.onStepStart(start);
                 counters.recordMaximum(TaskMetric.MAX_PENDING_STEPS, exchange.countOpenSteps());
-                executeInShards(shard -> shard.onStepStart(start, outputCommitted));
+                recorder.onStepStart(start);
+                long checkpointStep = recorder.getFirstStep();
+                executeInShards(shard -> shard.onStepStart(start, outputCommitted, checkpointStep));
             }
         }
     }
@@ -277,7 +282,9 @@ final class RunningTask {
         metrics.put(TaskMetric.THREADS, (long) threadCount);
         metrics.putAll(sink.getMetrics());
         metrics.putAll(links.getMetrics());
-        metrics.put(TaskMetric.STEPS, exchange.getFinishedStep());
+        metrics.put(
+                TaskMetric.STEPS,
+                exchange.getFinishedStep() - task.getResumption().startStep());
         metrics.put(TaskMetric.COMMIT_WAIT_MILLIS, sink.getCommitWaitMillis());
         metrics.put(
                 TaskMetric.UNCOMMITTED_BYTES,

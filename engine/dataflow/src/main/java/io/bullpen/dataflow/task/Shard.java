@@ -29,11 +29,13 @@ import io.bullpen.dataflow.step.RowBudget;
 import io.bullpen.dataflow.step.StateMonitor;
 import io.bullpen.dataflow.step.StateSources;
 import io.bullpen.dataflow.step.StepRunner;
+import io.bullpen.dataflow.step.SuspendedGraph;
 import io.bullpen.environment.Scope;
-import io.bullpen.environment.WorkQueue;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,20 +64,24 @@ final class Shard {
             ShardAssignment assignment,
             TaskParts task,
             Scope scope,
-            WorkQueue fragmentQueue,
-            PageStore pages,
+            GraphContext context,
             CheckpointStore store,
-            Catalog catalog) {
+            Catalog catalog,
+            @Nullable SuspendedGraph resumed) {
         this.assignment = assignment;
         this.task = task;
-        this.pages = pages;
+        pages = context.pages();
         this.store = store;
         TaskHost host = task.host();
         settings = host.getSettings();
         sink = new ShardSink(scope, task.scope(), task.output(), task.isOutputFull(), task.outputListener());
+        ShardAssignment reading = resumed == null
+                ? assignment
+                : assignment.withRecovery(
+                        resumed.locateReaders(assignment.getGeneration().recovery()));
         readers = new SourceReaders(assignment.dataflow().listInputs().stream()
                 .map(input -> new SourceReader(
-                        assignment,
+                        reading,
                         host,
                         scope,
                         pages.getStateStore(),
@@ -83,18 +89,10 @@ final class Shard {
                         input,
                         catalog.getStream(input.table()),
                         sink,
-                        this::onProgress))
+                        this::onReadProgress))
                 .toList());
         var links = new ShardLinks(task.links(), assignment.shard(), settings.maxSingleRowTasks());
-        var context = new GraphContext(
-                links.getLocation(),
-                pages,
-                task.exchangeResources(),
-                WorkQueue.ofExecutor(scope),
-                fragmentQueue,
-                scope::getElapsedNanos,
-                task.stopper().getStoppedQueries(),
-                task.stopper().getSampler());
+
         var graphs = new GraphSwitcher(assignment, context, host.getPlanCache(), scope, store, readers);
         var router = new OutputRouter(
                 assignment.shard(),
@@ -104,7 +102,19 @@ final class Shard {
                 settings.maxStepBytes(),
                 context.stoppedQueries());
         runner = new StepRunner(
-                links, scope, task.counters(), readers, graphs, router, task.exchange(), store, this::onProgress);
+                links,
+                scope,
+                task.counters(),
+                readers,
+                graphs,
+                router,
+                task.exchange(),
+                store,
+                assignment.getResumption(),
+                resumed,
+                pages,
+                this::onProgress);
+        announcedStep = assignment.getResumption().startStep();
         checkpoints = new CheckpointCollector(links, scope, store, task.timer());
         stateMonitor = new StateMonitor(settings, scope, pages);
         rowBudget = RowBudget.getInitialRows(settings);
@@ -121,13 +131,24 @@ final class Shard {
         onProgress();
     }
 
-    /** {@code outputCommitted} completes when the task has committed the output of the step. */
-    void onStepStart(TaskMessage.StepStart start, CompletableFuture<Void> outputCommitted) {
+    /** {@code outputCommitted} completes when the task has committed the output of the step. No generation repeats {@code checkpointStep}. */
+    void onStepStart(TaskMessage.StepStart start, CompletableFuture<Void> outputCommitted, long checkpointStep) {
+        runner.discardSteps(standby ? start.step() : checkpointStep);
         announcedStep = start.step();
         rowBudget = start.nextRowBudget();
         readers.onStepAnnounced(start.end());
         runner.onStepStart(start, outputCommitted);
         onProgress();
+    }
+
+    /** Follows the end of the shard's scope. The result is empty if no generation can resume it. */
+    CompletableFuture<Optional<SuspendedGraph>> suspend(Executor thread) {
+        return runner.suspendGraph(thread)
+                .thenApply(suspended -> suspended.map(graph -> {
+                    readers.closeBuffers();
+                    pages.getReservation().addBytes(-reservedRowBytes);
+                    return graph;
+                }));
     }
 
     void onStageInput(long step, List<StageMessage> inputs) {
@@ -194,6 +215,11 @@ final class Shard {
                 readers.getFetchWaitMillis(),
                 checkpoints.getLastComplete(),
                 stateMonitor.getDiagnostics());
+    }
+
+    private void onReadProgress() {
+        runner.onReadProgress();
+        onProgress();
     }
 
     /** Tells the task how far the readers could release rows, after the side outputs that precede those. */

@@ -8,6 +8,7 @@ import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.protocol.ShardAssignment;
 import io.bullpen.dataflow.protocol.StepTiming;
+import io.bullpen.dataflow.protocol.SuspensionReport;
 import io.bullpen.dataflow.protocol.TaskAssignment;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's share of one generation of a dataflow. Any thread may call its methods, which only queue or forward work. A task
- * never recovers by itself: its first failure stops it, and the coordinator starts another generation.
+ * never recovers by itself: its first failure stops it, and the coordinator starts another generation, which may resume its shards.
  */
 public final class Task {
     private static final int STATUS_INTERVAL_MILLIS = 200;
@@ -38,18 +39,27 @@ public final class Task {
     private final TaskHost host;
     private final Scheduler thread;
     private final Scope scope;
+    private final TaskShards shards;
+    private final CompletableFuture<SuspensionReport> suspension = new CompletableFuture<>();
     /** Events that arrived while the task was starting. */
     private final List<Consumer<RunningTask>> deferredEvents = new ArrayList<>();
 
     private volatile @Nullable RunningTask running;
     private volatile @Nullable TaskStatus status;
+    private volatile boolean released;
 
-    /** {@code thread} runs only the protocol, and may be shared with other tasks. */
-    public Task(TaskId id, DataflowEntry dataflow, TaskHost host, Scheduler thread) {
+    /** {@code thread} runs only the protocol, and may be shared with other tasks. The task takes the shards that it resumes from {@code predecessor}. */
+    public Task(TaskId id, DataflowEntry dataflow, TaskHost host, Scheduler thread, @Nullable Task predecessor) {
         scope = new Scope(thread, failure -> host.reportFailure(id, failure));
         assignment = new TaskAssignment(id, dataflow);
         this.host = host;
         this.thread = thread;
+        shards = new TaskShards(assignment, predecessor == null ? null : predecessor.shards);
+        scope.addCloseAction(() -> {
+            if (!released) {
+                var _ = shards.suspendShards().thenAccept(suspension::complete);
+            }
+        });
     }
 
     /**
@@ -61,37 +71,50 @@ public final class Task {
         TaskId id = assignment.id();
         Namespace namespace = host.getNamespace();
         CompletableFuture<OutputWriters> outputWriters = openOutputWriters(0);
-        List<ShardAssignment> shards = assignment.listShards();
-        CompletableFuture<List<LogWriter>> stateWriters = Futures.collectAll(shards.stream()
+        List<ShardAssignment> assigned = assignment.listShards();
+        CompletableFuture<List<LogWriter>> stateWriters = Futures.collectAll(assigned.stream()
                 .map(shard -> openWriter(namespace.getStateWriterId(id.dataflowId(), id.generation(), shard.shard())))
                 .toList());
         scope.whenDone(confirmGeneration(CompletableFuture.allOf(outputWriters, stateWriters)), _ -> {
-            List<ShardActor> actors = IntStream.range(0, shards.size())
-                    .mapToObj(index -> new ShardActor(
-                            shards.get(index),
-                            host,
-                            scope,
-                            thread,
-                            stateWriters.join().get(index)))
+            List<CompletableFuture<Void>> attachments = IntStream.range(0, assigned.size())
+                    .mapToObj(index -> shards.openActor(assigned.get(index), host, thread)
+                            .attachToTask(
+                                    assigned.get(index),
+                                    scope,
+                                    stateWriters.join().get(index)))
                     .toList();
             scope.whenDone(
-                    Futures.collectAll(
-                            actors.stream().map(ShardActor::readState).toList()),
+                    Futures.collectAll(attachments),
                     _ -> run(
                             new RunningTask(
                                     assignment,
                                     host,
                                     scope,
                                     outputWriters.join(),
-                                    actors,
+                                    shards,
                                     epoch -> confirmGeneration(openOutputWriters(epoch)),
                                     this::reportWriterStatus),
                             catalog));
         });
     }
 
-    public void stop() {
+    /** Stops the task, and keeps its shards for a successor. */
+    public void suspend() {
         scope.execute(scope::close);
+    }
+
+    /** Returns what the task offers to a successor, once it has been suspended or has failed. */
+    public CompletableFuture<SuspensionReport> getSuspension() {
+        return suspension;
+    }
+
+    /** Stops the task, and frees the shards that no successor has taken. */
+    public void stop() {
+        released = true;
+        thread.execute(() -> {
+            scope.close();
+            shards.closeShards();
+        });
     }
 
     public void deliverMessage(TaskId sender, TaskMessage message) {
@@ -139,6 +162,11 @@ public final class Task {
     /** Passes the counters of a query's operators, for each shard by node ID, to {@code receiver}. */
     public void profileQuery(int queryId, Consumer<List<Map<String, OperatorProfile>>> receiver) {
         postEvent(task -> scope.whenDone(task.profileQuery(queryId), receiver));
+    }
+
+    /** Returns true once {@link #stop} has been called. */
+    public boolean isReleased() {
+        return released;
     }
 
     public Generation getGeneration() {

@@ -7,7 +7,6 @@ import io.bullpen.dataflow.protocol.TaskCounters;
 import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.dataflow.step.StageExchange;
 import io.bullpen.environment.Scope;
-import io.bullpen.exchange.ExchangeResources;
 import java.util.function.BooleanSupplier;
 import java.util.function.ObjIntConsumer;
 
@@ -29,7 +28,7 @@ record TaskParts(
         BooleanSupplier isOutputFull,
         Runnable outputListener,
         StageExchange exchange,
-        ExchangeResources exchangeResources,
+
         CheckpointTimer timer,
-        QueryStopper stopper,
+
         ObjIntConsumer<ReadProgress> progressListener) {}

@@ -266,7 +266,8 @@ class TransactionalSinkTest implements TransactionalSink.Owner {
                 Map.of(),
                 Map.of(),
                 RowCounts.ZERO,
-                log.describeTopic(topic).orElseThrow().id());
+                log.describeTopic(topic).orElseThrow().id(),
+                null);
         return simulator.awaitResult(PositionLog.readRecovery(
                 client, NAMESPACE, 1, new Generation(2, false, List.of(), inherited), List.of()));
     }

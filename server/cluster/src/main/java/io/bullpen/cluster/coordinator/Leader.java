@@ -157,6 +157,8 @@ final class Leader {
                     .pollDuplicate(heartbeat.worker())
                     .ifPresent(refusal ->
                             environment.sendMessage(heartbeat.worker().address(), refusal));
+        } else if (message instanceof NodeMessage.Suspension suspension) {
+            generations.onSuspension(suspension);
         } else if (message instanceof NodeMessage.ProbeReply reply) {
             prober.onProbeReply(reply);
             clocks.onReply(reply);

@@ -69,6 +69,13 @@ public final class GenerationManager {
         return changes;
     }
 
+    public void onSuspension(NodeMessage.Suspension suspension) {
+        ManagedDataflow dataflow = dataflows.get(suspension.report().dataflowId());
+        if (dataflow != null) {
+            dataflow.onSuspension(suspension);
+        }
+    }
+
     public void deferNewDataflows(QueryGroup group, CompletableFuture<?> creation) {
         creationsByGroup.put(group, creation);
     }

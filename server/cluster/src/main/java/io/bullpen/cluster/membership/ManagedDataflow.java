@@ -43,6 +43,7 @@ final class ManagedDataflow {
     private final RestartBackoff backoff = new RestartBackoff();
     private final RestartPolicy policy;
     private final LinkBackoff linkBackoff;
+    private final SuspendedGeneration suspended;
 
     private StandbyPolicy standbys;
     private TopicIsolation isolation;
@@ -67,9 +68,17 @@ final class ManagedDataflow {
         this.sender = sender;
         this.preparationListener = preparationListener;
         linkBackoff = new LinkBackoff(term);
+        suspended = new SuspendedGeneration(term, membership);
         policy = new RestartPolicy(term, membership, backoff);
         standbys = new StandbyPolicy(term, membership, preparer, linkBackoff, sender);
         isolation = new TopicIsolation(term, preparer, preparationListener);
+    }
+
+    void onSuspension(NodeMessage.Suspension suspension) {
+        suspended.onReport(suspension.worker(), suspension.report());
+        if (preparation != null) {
+            preparationListener.run();
+        }
     }
 
     void requestRemoval(Predicate<Catalog> condition, CompletableFuture<Catalog> result) {
@@ -131,7 +140,7 @@ final class ManagedDataflow {
                         catalog,
                         dataflow,
                         generation,
-                        prepared -> isAwaited(generation)
+                        prepared -> isAwaited(generation) || suspended.isAwaited(generation)
                                 ? List.of()
                                 : activateGeneration(catalog, dataflow, prepared, allocator.get()));
             case GenerationState.TakingOver(Generation successor) ->
@@ -166,6 +175,9 @@ final class ManagedDataflow {
         }
         Optional<RestartPolicy.Restart> restart = policy.inspectGeneration(dataflow, active);
         if (restart.isPresent()) {
+            if (restart.get().resumable()) {
+                suspended.allowResumption(catalog, dataflow);
+            }
             return proposeGeneration(dataflow, restart.get());
         }
         Optional<TopicIsolation.Decision> decision = isolation.pollDecision(catalog, dataflow, active, status);
@@ -274,11 +286,28 @@ final class ManagedDataflow {
         if (!tasks.isEmpty()) {
             backoff.onStart(term.getElapsedMillis());
         }
+        Optional<ResumptionPlanner.Plan> resumed = changes.isEmpty()
+                ? suspended.planResumption(catalog, dataflow, prepared.recovery(), tasks)
+                : Optional.empty();
+        suspended.clearReports();
         LOGGER.info(
-                "Activating generation {} of dataflow {} with {} tasks", preparedNumber, dataflow.id(), tasks.size());
-        SlotChanges slots = SlotChanges.computeChanges(catalog.listAssignedSlots(), tasks);
-        changes.addAll(addError(
-                dataflow, new DataflowChange.ActivateGeneration(slots, prepared.recovery()), prepared.error()));
+                "Activating generation {} of dataflow {} with {} tasks{}",
+                preparedNumber,
+                dataflow.id(),
+                resumed.map(ResumptionPlanner.Plan::tasks).orElse(tasks).size(),
+                resumed.map(plan -> ", which keep %d of %d shards"
+                                .formatted(
+                                        plan.resumption().countResumedShards(),
+                                        plan.placement().owners().size()))
+                        .orElse(""));
+        List<Generation.TaskSlot> assigned = catalog.listAssignedSlots();
+        DataflowChange activation = resumed.map(plan -> new DataflowChange.ActivateGeneration(
+                        SlotChanges.computeOrderedChanges(assigned, plan.tasks()),
+                        prepared.recovery().withResumption(plan.resumption()),
+                        plan.placement()))
+                .orElseGet(() -> new DataflowChange.ActivateGeneration(
+                        SlotChanges.computeChanges(assigned, tasks), prepared.recovery()));
+        changes.addAll(addError(dataflow, activation, prepared.error()));
         return changes;
     }
 

@@ -40,9 +40,15 @@ final class RestartPolicy {
      *
      * @param error why the dataflow stops for good, or null
      * @param queryFailures the reports whose causes may be single queries
+     * @param resumable true if the shards that remain on their workers are intact
      */
-    record Restart(@Nullable String error, List<NodeMessage.GenerationFailure> queryFailures) {
+    record Restart(@Nullable String error, List<NodeMessage.GenerationFailure> queryFailures, boolean resumable) {
         static final Restart UNCHANGED = new Restart(null, List.of());
+        static final Restart RESUMABLE = new Restart(null, List.of(), /* resumable= */ true);
+
+        Restart(@Nullable String error, List<NodeMessage.GenerationFailure> queryFailures) {
+            this(error, queryFailures, /* resumable= */ false);
+        }
     }
 
     RestartPolicy(Scheduler clock, Membership membership, RestartBackoff backoff) {
@@ -71,7 +77,7 @@ final class RestartPolicy {
                     "Generation {} of dataflow {} lost workers: {}", generation.number(), dataflow.id(), lostWorkers);
             lostWorkers.forEach(membership::countFailure);
             backoff.onFailure("worker %s exited or stopped answering".formatted(lostWorkers.getFirst()));
-            return Optional.of(Restart.UNCHANGED);
+            return Optional.of(chooseWorkerRestart(membership.findFailures(dataflow.id(), generation)));
         }
         FailureReports reports = membership.findFailures(dataflow.id(), generation);
         SortedMap<String, NodeMessage.GenerationFailure> failures = reports.getFailuresByWorker();
@@ -95,7 +101,7 @@ final class RestartPolicy {
                 .toList();
         if (independent.isEmpty()) {
             countWorkerFailure(reports);
-            return Restart.UNCHANGED;
+            return chooseWorkerRestart(reports);
         }
         backoff.onFailure(independent.getFirst().message());
         for (NodeMessage.GenerationFailure failure : independent) {
@@ -109,6 +115,13 @@ final class RestartPolicy {
                 independent.stream()
                         .filter(failure -> failure.topic() != null || backoff.getFailureCount() > 1)
                         .toList());
+    }
+
+    /** A cause that persists may be in the state of the shards, so only the first failures in a row keep it. */
+    private Restart chooseWorkerRestart(FailureReports reports) {
+        boolean intact = reports.getFailuresByWorker().values().stream()
+                .noneMatch(failure -> failure.isIndependentOfWorker() || failure.memoryExhausted());
+        return intact && backoff.getFailureCount() <= MAX_ATTRIBUTED_FAILURES ? Restart.RESUMABLE : Restart.UNCHANGED;
     }
 
     private void countWorkerFailure(FailureReports reports) {

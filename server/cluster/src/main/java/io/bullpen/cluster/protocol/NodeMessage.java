@@ -2,6 +2,7 @@ package io.bullpen.cluster.protocol;
 
 import io.bullpen.catalog.ClockLead;
 import io.bullpen.dataflow.graph.OperatorProfile;
+import io.bullpen.dataflow.protocol.SuspensionReport;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskStatus;
@@ -57,6 +58,9 @@ public sealed interface NodeMessage {
      */
     record PeerHeartbeat(
             String address, long elapsedMillis, @Nullable Long echoMillis) implements NodeMessage {}
+
+    /** Tells the leader what a stopped task has kept. It is repeated with each heartbeat. */
+    record Suspension(WorkerIdentity worker, SuspensionReport report) implements NodeMessage {}
 
     /** Asks a task to hold until the catalog is newer than {@code catalogVersion}. */
     record HoldRequest(TaskId task, long catalogVersion, boolean includeReader, String replyAddress)

@@ -69,6 +69,7 @@ public final class Worker implements AutoCloseable {
     private final LeaderVerifier leaderVerifier;
     private final HoldExpiry holdExpiry;
     private final PeerMonitor peers;
+    private final SuspendedTasks suspended;
     private final MemoryAccount memory;
     private final TaskHost host;
     private final WarmUpQueue warmUps;
@@ -128,6 +129,12 @@ public final class Worker implements AutoCloseable {
         leaderVerifier = new LeaderVerifier(environment, catalogLog, scope);
         holdExpiry = new HoldExpiry(environment, catalogLog, scope);
         peers = new PeerMonitor(environment);
+        suspended = new SuspendedTasks(
+                scope,
+                report -> leaderVerifier
+                        .findLeader()
+                        .ifPresent(leader ->
+                                environment.sendToLeader(leader, new NodeMessage.Suspension(identity, report))));
         memory = new MemoryAccount(settings.maxMemoryBytes(), settings.maxPageBytes(), threadCount);
         host = new Host(settings, threadFactory);
         warmUps = new WarmUpQueue(id, threadFactory.apply("warm-up"), warmUpLimitMillis, host, this::listStatuses);
@@ -184,7 +191,7 @@ public final class Worker implements AutoCloseable {
             if (isAssigned(entry.getKey(), catalog)) {
                 entry.getValue().deliverCatalog(catalog);
             } else {
-                entry.getValue().stop();
+                suspended.retireTask(entry.getKey(), entry.getValue(), catalog);
                 tasks.remove(entry.getKey());
                 workPools.releaseQueue(entry.getKey());
             }
@@ -193,6 +200,7 @@ public final class Worker implements AutoCloseable {
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
             dataflow.listRunningGenerations().forEach(copy -> startAssignedTasks(dataflow, copy, catalog));
         }
+        suspended.releaseTasks(catalog);
         if (tasks.keySet().stream()
                 .anyMatch(task -> task.index() == 0
                         && catalog.listMerges(task.dataflowId()).stream().anyMatch(Merge::isPending))) {
@@ -233,8 +241,10 @@ public final class Worker implements AutoCloseable {
                         id,
                         dataflow.withGeneration(view),
                         host,
-                        protocolThreads.get((id.dataflowId() + id.generation()) % protocolThreads.size()));
+                        protocolThreads.get((id.dataflowId() + id.generation()) % protocolThreads.size()),
+                        suspended.findPredecessor(dataflow.id()));
                 tasks.put(id, task);
+                suspended.watchTask(task);
                 task.start(catalog);
             }
         }
@@ -384,7 +394,7 @@ public final class Worker implements AutoCloseable {
         tasks.forEach((id, task) -> {
             if (task.getGeneration().tasks().stream()
                     .anyMatch(slot -> slot.address().equals(address))) {
-                task.stop();
+                task.suspend();
                 recordFailure(
                         id,
                         new NodeMessage.GenerationFailure(
@@ -401,6 +411,9 @@ public final class Worker implements AutoCloseable {
         if (!tasks.containsKey(task)) {
             return;
         }
+        if (failure.isIndependentOfWorker() || failure.memoryExhausted()) {
+            Objects.requireNonNull(tasks.get(task)).stop();
+        }
         boolean first = !failures.containsKey(task);
         failures.merge(task, failure, NodeMessage.GenerationFailure::combine);
         if (first) {
@@ -412,6 +425,7 @@ public final class Worker implements AutoCloseable {
         scope.schedule(heartbeatIntervalMillis, () -> {
             peers.sendHeartbeats();
             sendHeartbeat();
+            suspended.repeatReports();
             reportLeads();
             if (dueBenchmarkCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
                 cpuMeter.requestBenchmark();

@@ -6,6 +6,7 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.Resumption;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.dataflow.protocol.TaskMetric;
@@ -40,7 +41,9 @@ public enum Feature {
     SPLIT_TRANSACTION,
     TOPIC_ISOLATION,
     ISOLATED_QUERY,
-    SLOW_WORKER;
+    SLOW_WORKER,
+    RESUMED_SHARDS,
+    RESTORED_BESIDE_RESUMED_SHARDS;
 
     boolean occursIn(Catalog catalog, SimulatedCluster cluster) {
         SimulatedLog log = cluster.getLog();
@@ -134,6 +137,10 @@ public enum Feature {
                 catalog.queries().values().stream()
                         .anyMatch(entry -> entry.suspension() == null
                                 && catalog.findIsolation(entry).isPresent());
+            case RESUMED_SHARDS -> streamResumptions(catalog).findAny().isPresent();
+            case RESTORED_BESIDE_RESUMED_SHARDS ->
+                streamResumptions(catalog)
+                        .anyMatch(resumption -> resumption.consumedSteps().contains(Resumption.RESTORED));
             case SPLIT_TRANSACTION -> log.getSplitCount() > 0;
             case SLOW_WORKER ->
                 cluster.findLeader().stream()
@@ -145,6 +152,12 @@ public enum Feature {
                                 .start()
                         > 0;
         };
+    }
+
+    private static Stream<Resumption> streamResumptions(Catalog catalog) {
+        return catalog.dataflows().values().stream()
+                .flatMap(dataflow -> Stream.ofNullable(
+                        dataflow.proposeGeneration().recovery().resumption()));
     }
 
     private static Stream<Generation> streamTakeovers(Catalog catalog) {

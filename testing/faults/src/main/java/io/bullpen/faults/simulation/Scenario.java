@@ -44,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  * seed has three streams, and queries on any set of them.
  */
 public final class Scenario {
+    /** Seeds of at least this magnitude have more rows, fewer statements, and faults that move single shards. */
+    public static final long FIRST_SHARD_SEED = 1_000_000_000;
+
     private static final int DURATION_MILLIS = 20_000;
     private static final int STEP_CREDITS = 3;
     private static final int MAX_FAULT_MILLIS = 6000;
@@ -60,6 +63,8 @@ public final class Scenario {
     private final SimulatedClient client;
     private final ResultTopicFaults topicFaults;
     private final StandbyFaults standbyFaults;
+    private final ShardFaults shardFaults;
+    private final boolean movesShards;
     private final CatalogMaintenance maintenance;
     private final DroppedQueryVerifier droppedQueries;
     private final Map<Feature, Long> reachedFeatures = new EnumMap<>(Feature.class);
@@ -106,7 +111,8 @@ public final class Scenario {
         simulator = new Simulator(seed);
         random = simulator.getRandom();
         beginsWithStall = random.nextInt(8) == 0;
-        hasSpareWorkers = seed % 2 != 0;
+        movesShards = seed >= FIRST_SHARD_SEED || seed <= -FIRST_SHARD_SEED;
+        hasSpareWorkers = seed % 2 != 0 && !movesShards;
         hasSlowMachines = Math.floorMod(seed, 7) < 2;
         TaskSettings settings = new TaskSettings(
                 random.nextInt(50, 400),
@@ -133,6 +139,7 @@ public final class Scenario {
         topicFaults = new ResultTopicFaults(simulator, cluster, client);
         droppedQueries = new DroppedQueryVerifier(topicFaults::omitUnrecordedLosses);
         standbyFaults = new StandbyFaults(simulator, cluster, client);
+        shardFaults = new ShardFaults(simulator, cluster, client);
         maintenance = new CatalogMaintenance(simulator, cluster, this::inspectCatalog);
     }
 
@@ -163,15 +170,20 @@ public final class Scenario {
             standbyFaults.addSpareWorkers();
             scheduleRandomly(random.nextInt(2, 7), standbyFaults::injectFault);
         }
+        if (movesShards) {
+            shardFaults.prepareCluster();
+            feeds.forEach(feed -> feed.scheduleRecords(500, DURATION_MILLIS));
+            scheduleRandomly(random.nextInt(3, 8), shardFaults::injectFault);
+        }
         if (hasSlowMachines) {
             scheduleRandomly(random.nextInt(1, 5), new SlowFaults(simulator, cluster)::injectFault);
         }
         feeds.forEach(feed -> feed.scheduleRecords(300, DURATION_MILLIS));
         scheduleRandomly(
                 feeds.size() - 1, () -> drawFeed().pauseAllPartitions(random.nextInt(MAX_STREAM_PAUSE_MILLIS)));
-        int faultCount = random.nextInt(12);
-        scheduleRandomly(random.nextInt(2, 14), client::issueStatement);
-        scheduleRandomly(random.nextInt(5), client::changePlans);
+        int faultCount = random.nextInt(movesShards ? 3 : 12);
+        scheduleRandomly(movesShards ? random.nextInt(3) : random.nextInt(2, 14), client::issueStatement);
+        scheduleRandomly(random.nextInt(movesShards ? 2 : 5), client::changePlans);
         scheduleRandomly(random.nextInt(3) == 0 ? random.nextInt(1, 4) : 0, client::changeTableOptions);
         scheduleRandomly(random.nextBoolean() ? random.nextInt(1, 6) : 0, maintenance::compactCatalog);
         scheduleRandomly(random.nextBoolean() ? random.nextInt(1, 6) : 0, maintenance::recordMarks);
@@ -182,6 +194,7 @@ public final class Scenario {
         runFaults(faultCount);
         client.stopStatements();
         standbyFaults.stopFaults();
+        shardFaults.stopFaults();
         checkStepCredits();
         if (random.nextInt(4) == 0) {
             expireWaitingRecords();
@@ -263,6 +276,7 @@ public final class Scenario {
     private void inspectCatalog(Catalog catalog) {
         topicFaults.checkFailureCauses(catalog);
         standbyFaults.onCatalog(catalog);
+        shardFaults.onCatalog(catalog);
         droppedQueries.onCatalog(catalog);
         catalog.streams()
                 .forEach((table, stream) -> boundsByTable

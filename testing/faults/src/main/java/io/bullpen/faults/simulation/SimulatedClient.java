@@ -185,6 +185,12 @@ final class SimulatedClient {
     }
 
     /** Drops a query soon after its start, when it is usually the only one of a catch-up dataflow. */
+    void createQueries(int count) {
+        for (int index = 0; index < count; index++) {
+            createQuery("query_" + queryCount++);
+        }
+    }
+
     void createAndDropQuery() {
         String name = "query_" + queryCount++;
         expectAnswer(
@@ -408,7 +414,7 @@ final class SimulatedClient {
                 .formatted(name, start, random.nextInt(1, 4), partitioning, maxState, query);
     }
 
-    private CompletableFuture<?> reloadReferenceTable() {
+    CompletableFuture<?> reloadReferenceTable() {
         List<List<@Nullable Object>> rows = new ArrayList<>();
         for (int key = 0; key < SimulatedFeed.KEY_COUNT - 1; key++) {
             rows.add(List.of("k" + key, "c" + random.nextInt(3)));

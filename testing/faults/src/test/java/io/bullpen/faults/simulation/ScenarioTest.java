@@ -29,6 +29,18 @@ class ScenarioTest {
                 .allSatisfy((_, count) -> assertThat(count).isGreaterThan(3));
     }
 
+    @Test
+    void keepsEveryPromiseWhileShardsMove() {
+        Scenario.Summary total = LongStream.range(0, 20)
+                .parallel()
+                .mapToObj(index -> Scenario.runSeed(Scenario.FIRST_SHARD_SEED + index, spillDirectory))
+                .reduce(Scenario.Summary::add)
+                .orElseThrow();
+
+        assertThat(total.seedCounts().get(Feature.RESTORED_BESIDE_RESUMED_SHARDS))
+                .isGreaterThan(5);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5})
     void repeatsExactlyForOneSeed(long seed) {
