@@ -1,0 +1,76 @@
+#!/usr/bin/env python3
+"""Writes the workload of changing results: trades, quotes, 1,000 funds of 500 holdings, and a file per query."""
+
+import argparse
+import random
+import shutil
+from pathlib import Path
+
+WORKLOADS = Path(__file__).resolve().parent.parent
+FUND_COUNT = 1000
+HOLDING_COUNT = 500
+HELD_SYMBOL_COUNT = 10_000
+
+HOLDINGS_TABLE = """
+CREATE TABLE holdings (fund VARCHAR, symbol VARCHAR, shares BIGINT NOT NULL, PRIMARY KEY (fund, symbol));
+"""
+
+BARS = """
+SELECT symbol, FLOOR(trade_time TO MINUTE) AS bar_time, FIRST_VALUE(price) AS open, MAX(price) AS high,
+  MIN(price) AS low, LAST_VALUE(price) AS close, SUM(quantity) AS volume
+FROM {source}
+GROUP BY symbol, FLOOR(trade_time TO MINUTE)
+EMIT CHANGES EVERY INTERVAL '1' SECOND"""
+
+# The feed has no revisions, so every 100th trade cancels the one that was 1,000,001 trades earlier.
+TAPE = """
+WITH tape AS (
+  SELECT *, trade_id % 100 = 0 AS is_cancel,
+    CASE WHEN trade_id % 100 = 0 THEN trade_id - 1000001 ELSE trade_id END AS original_id
+  FROM trades)"""
+
+HORIZON = "DESCRIPTOR(trade_time), INTERVAL '15' MINUTE"
+
+QUERIES = {
+    "best_quotes": """
+SELECT symbol, MAX(bid) AS bid, MIN(ask) AS ask
+FROM LATEST(TABLE quotes, DESCRIPTOR(symbol, venue))
+GROUP BY symbol
+EMIT CHANGES EVERY INTERVAL '0.1' SECOND""",
+    "growing_bars": BARS.format(source="trades"),
+    "revised_bars": BARS.format(source=f"LATEST(TABLE trades, DESCRIPTOR(symbol, trade_id), {HORIZON})"),
+    "canceled_bars": TAPE
+    + BARS.format(source=f"LATEST(TABLE tape, DESCRIPTOR(original_id), {HORIZON}) WHERE NOT is_cancel"),
+    "fund_values": """
+SELECT fund, SUM(price * shares) AS market_value
+FROM LATEST(TABLE trades, DESCRIPTOR(symbol)) JOIN holdings USING (symbol)
+GROUP BY fund
+EMIT CHANGES EVERY INTERVAL '1' SECOND""",
+}
+
+
+def write_holdings(path):
+    lines = (WORKLOADS / "symbols.csv").read_text().splitlines()
+    symbols = [line.split(",")[0] for line in lines[1 : HELD_SYMBOL_COUNT + 1]]
+    generator = random.Random(1)
+    with path.open("w") as output:
+        output.write("fund,symbol,shares\n")
+        for fund in range(FUND_COUNT):
+            for symbol in generator.sample(symbols, HOLDING_COUNT):
+                output.write(f"F{fund},{symbol},{generator.randint(100, 100_000)}\n")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path)
+    directory = parser.parse_args().output_directory
+    directory.mkdir(parents=True, exist_ok=True)
+    shutil.copy(WORKLOADS / "symbols.csv", directory)
+    (directory / "schema.sql").write_text((WORKLOADS / "quotes/schema.sql").read_text() + HOLDINGS_TABLE)
+    write_holdings(directory / "holdings.csv")
+    for name, query in QUERIES.items():
+        (directory / f"{name}.sql").write_text(f"CREATE QUERY {name} AS{query};\n")
+
+
+if __name__ == "__main__":
+    main()
