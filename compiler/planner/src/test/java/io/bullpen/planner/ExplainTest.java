@@ -49,6 +49,7 @@ class ExplainTest {
                 "split",
                 "keyed",
                 "joins",
+                "changes",
                 "split-join"
             })
     void matchesGoldenFile(String name) throws IOException {

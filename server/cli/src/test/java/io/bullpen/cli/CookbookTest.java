@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,12 +12,18 @@ import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
@@ -38,9 +45,11 @@ class CookbookTest {
     private static final int CALL_COUNT = 60;
     private static final int OPEN_MINUTE = 30;
     private static final int FILLED_MINUTES = 120;
+    private static final int REVISION_SECONDS = 900;
 
     private static final List<Trade> trades = new ArrayList<>();
     private static final List<Quote> quotes = new ArrayList<>();
+    private static final List<Report> reports = new ArrayList<>();
     private static final Set<Trade> cancelledInTime = new HashSet<>();
 
     @TempDir
@@ -49,7 +58,14 @@ class CookbookTest {
     /** The trailing columns of each row, by the text of its leading columns. */
     private final Map<String, double[]> expectedRows = new HashMap<>();
 
+    /** The lines of a changing result, and the last values of each of its groups. */
+    private final List<String> expectedChanges = new ArrayList<>();
+
+    private final Map<String, double[]> lastValuesByKey = new HashMap<>();
+
     private record Trade(int id, String symbol, double price, int quantity, int second) {}
+
+    private record Report(Trade trade, boolean cancels, int second) {}
 
     private record Quote(String symbol, double bid, double ask, String venue, int second) {}
 
@@ -65,7 +81,7 @@ class CookbookTest {
                 "test",
                 "../../workloads/quotes/schema.sql",
                 Files.writeString(directory.resolve("cookbook.sql"), sql).toString()));
-        List.of("trades", "quotes", "cancels", "calls")
+        List.of("trades", "quotes", "cancels", "calls", "tape")
                 .forEach(name -> arguments.add("--input=" + name + "=" + directory.resolve(name)));
         Pattern.compile("CREATE QUERY (\\w+)")
                 .matcher(sql)
@@ -111,12 +127,86 @@ class CookbookTest {
         for (Quote quote : quotes) {
             Map<String, Quote> book = books.computeIfAbsent(quote.symbol, _ -> new HashMap<>());
             book.put(quote.venue, quote);
-            expectRow(
-                    quote.symbol + "," + formatTime(quote.second),
+            expectChange(
+                    quote.symbol + ",",
+                    formatTime(quote.second) + ".1",
                     book.values().stream().mapToDouble(Quote::bid).max().orElseThrow(),
                     book.values().stream().mapToDouble(Quote::ask).min().orElseThrow());
         }
-        assertRows("best_quotes");
+        assertChanges("best_quotes");
+    }
+
+    @Test
+    void revisesBars() throws IOException {
+        SortedMap<Integer, Trade> current = new TreeMap<>();
+        for (int second = 0; second < 3600 + REVISION_SECONDS; second++) {
+            Set<String> revisedKeys = new HashSet<>();
+            for (Report report : reports) {
+                if (report.second == second) {
+                    current.compute(report.trade.id, (_, _) -> report.cancels ? null : report.trade);
+                    revisedKeys.add(formatKey(report.trade.symbol, report.trade.second / 60));
+                }
+            }
+            for (String key : revisedKeys) {
+                List<Trade> bar = current.values().stream()
+                        .filter(trade ->
+                                formatKey(trade.symbol, trade.second / 60).equals(key))
+                        .toList();
+                DoubleSummaryStatistics prices =
+                        bar.stream().mapToDouble(Trade::price).summaryStatistics();
+                expectChange(
+                        key + ",",
+                        formatTime(second + 1),
+                        bar.isEmpty()
+                                ? new double[0]
+                                : new double[] {
+                                    bar.getFirst().price,
+                                    prices.getMax(),
+                                    prices.getMin(),
+                                    bar.getLast().price,
+                                    sumQuantities(bar)
+                                });
+            }
+        }
+        assertThat(expectedChanges).anyMatch(change -> change.endsWith(",t"));
+        assertChanges("revised_bars");
+    }
+
+    @Test
+    void computesFundValues() throws IOException {
+        Map<String, double[]> sharesByFund =
+                Map.of("growth,", new double[] {300, 100, 0}, "income,", new double[] {0, 50, 700});
+        forEachSecond((time, prices) -> sharesByFund.forEach((fund, shares) -> {
+            double value = sumProducts(prices, shares);
+            expectChange(fund, time, value == 0 ? new double[0] : new double[] {value});
+        }));
+        assertChanges("fund_values");
+    }
+
+    @Test
+    void computesLiveIndex() throws IOException {
+        forEachSecond((time, prices) -> {
+            if (Arrays.stream(prices).allMatch(price -> price > 0)) {
+                expectChange("", time, sumProducts(prices, SHARES));
+            }
+        });
+        assertChanges("live_index");
+    }
+
+    @Test
+    void firesAlertsThatAPriceCrosses() throws IOException {
+        List<String> symbols = List.of("USWCD", "USWCD", "HHGRG");
+        double[] thresholds = {50.5, 50.25, 50.375};
+        for (int alert = 0; alert < thresholds.length; alert++) {
+            double previousPrice = Double.NaN;
+            for (Trade trade : listTrades(symbols.get(alert), 0, 60)) {
+                if (previousPrice < thresholds[alert] && thresholds[alert] <= trade.price) {
+                    expectRow((alert + 1) + "," + trade.id, trade.price);
+                }
+                previousPrice = trade.price;
+            }
+        }
+        assertRows("price_alerts");
     }
 
     @Test
@@ -249,6 +339,52 @@ class CookbookTest {
         Files.writeString(directory.resolve("quotes"), quoteText);
         Files.writeString(directory.resolve("cancels"), cancelText);
         writeCalls(random);
+        writeTape(random);
+    }
+
+    /** Every third trade is corrected or canceled. */
+    private static void writeTape(Random random) throws IOException {
+        for (Trade trade : trades) {
+            reports.add(new Report(trade, false, trade.second));
+            if (random.nextInt(3) == 0) {
+                var corrected = new Trade(
+                        trade.id, trade.symbol, random.nextInt(396, 410) / 8.0, random.nextInt(1, 500), trade.second);
+                reports.add(new Report(
+                        corrected, random.nextBoolean(), trade.second + random.nextInt(1, REVISION_SECONDS + 1)));
+            }
+        }
+        reports.sort(Comparator.comparingInt(Report::second));
+        var text = new StringBuilder("action,trade_id,symbol,price,quantity,trade_time,report_time\n");
+        for (Report report : reports) {
+            Trade trade = report.trade;
+            text.append("%s,%d,%s,%s,%d,%s,%s\n"
+                    .formatted(
+                            report.cancels ? "cancel" : "report",
+                            trade.id,
+                            trade.symbol,
+                            trade.price,
+                            trade.quantity,
+                            formatTime(trade.second),
+                            formatTime(report.second)));
+        }
+        Files.writeString(directory.resolve("tape"), text);
+    }
+
+    /** Passes the end of each second, and the last price of each symbol before it or 0, to {@code action}. */
+    private static void forEachSecond(BiConsumer<String, double[]> action) {
+        double[] prices = new double[SYMBOLS.size()];
+        trades.stream()
+                .collect(Collectors.groupingBy(Trade::second, TreeMap::new, Collectors.toList()))
+                .forEach((second, peers) -> {
+                    peers.forEach(trade -> prices[SYMBOLS.indexOf(trade.symbol)] = trade.price);
+                    action.accept(formatTime(second + 1), prices);
+                });
+    }
+
+    private static double sumProducts(double[] prices, double[] shares) {
+        return IntStream.range(0, prices.length)
+                .mapToDouble(index -> prices[index] * shares[index])
+                .sum();
     }
 
     private static void writeCalls(Random random) throws IOException {
@@ -339,6 +475,31 @@ class CookbookTest {
 
     private void expectRow(String key, double... values) {
         expectedRows.put(key, values);
+    }
+
+    /** {@code keyPrefix} has a comma after each key. A group without {@code values} is absent. */
+    private void expectChange(String keyPrefix, String time, double... values) {
+        double[] previous = Objects.requireNonNullElse(lastValuesByKey.put(keyPrefix, values), new double[0]);
+        if (!Arrays.equals(previous, values)) {
+            String fields = values.length == 0
+                    ? ",".repeat(previous.length)
+                    : Arrays.stream(values)
+                            .mapToObj(value -> BigDecimal.valueOf(value)
+                                            .stripTrailingZeros()
+                                            .toPlainString() + ",")
+                            .collect(Collectors.joining());
+            expectedChanges.add(keyPrefix + fields + time + (values.length == 0 ? ",t" : ",f"));
+        }
+    }
+
+    private void assertChanges(String query) throws IOException {
+        // The second replacement removes the trailing zeros of fractions.
+        assertThat(Files.readAllLines(directory.resolve(query)).stream()
+                        .skip(1)
+                        .map(line -> line.replace("\"", "").replaceAll("(\\.\\d*[1-9])0+(?=,)|\\.0+(?=,)", "$1"))
+                        .sorted())
+                .isNotEmpty()
+                .containsExactlyElementsOf(expectedChanges.stream().sorted().toList());
     }
 
     private void expectFiveMinuteWindows(Predicate<Trade> filter, ToDoubleFunction<List<Trade>> aggregate) {

@@ -6,6 +6,7 @@ import io.bullpen.formats.RowDecoder;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.expression.Window;
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.ProjectNode;
@@ -71,6 +72,7 @@ public final class ResultTimeReader {
                             aggregate.windowStart().name(), aggregate.window().sizeNanos());
                 }
             }
+            case ChangesNode changes -> offsets.put(changes.changeTime().name(), 0L);
             case ProjectNode project -> {
                 Map<String, Long> inputOffsets = findTimeOffsets(project.input());
                 for (NamedExpression column : project.columns()) {

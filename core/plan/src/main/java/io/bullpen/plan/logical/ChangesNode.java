@@ -4,11 +4,14 @@ import io.bullpen.data.Stored;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.table.ReferenceTable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -46,6 +49,30 @@ public record ChangesNode(
         return keys.stream()
                 .anyMatch(key -> result.equals(key.toReference())
                         || (result instanceof Literal && result.equals(key.expression())));
+    }
+
+    /** Returns the results that are keys, each with its expression over the input. */
+    public List<NamedExpression> listKeyResults() {
+        Map<Expression, Expression> definitions = new HashMap<>();
+        keys.forEach(key -> definitions.put(key.toReference(), key.expression()));
+        return results.stream()
+                .filter(result -> isKey(keys, result.expression()))
+                .map(result ->
+                        new NamedExpression(result.name(), Expressions.substitute(result.expression(), definitions)))
+                .toList();
+    }
+
+    /** Returns this node with further results. */
+    public ChangesNode appendResults(List<NamedExpression> added) {
+        return new ChangesNode(
+                input,
+                intervalNanos,
+                keys,
+                calls,
+                condition,
+                Stream.concat(results.stream(), added.stream()).toList(),
+                changeTime,
+                deleted);
     }
 
     /** Returns the node that selects the aggregated rows, if rows can be revised. */

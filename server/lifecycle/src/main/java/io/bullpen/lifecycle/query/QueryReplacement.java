@@ -98,7 +98,7 @@ final class QueryReplacement {
 
     private static void checkCompatible(QueryEntry old, QueryDraft draft) {
         checkUnchanged("streams", formatStreams(old.query().plan()), formatStreams(draft.plan()));
-        checkChanges(old.query().plan(), draft.plan());
+        checkChanges(old.query().plan(), draft);
         checkDelays(old, draft);
         checkUnchanged("'topic'", old.topic(), draft.options().findTopic());
         checkUnchanged("'format'", old.query().format(), draft.options().format());
@@ -115,13 +115,13 @@ final class QueryReplacement {
     }
 
     /** A consumer of a changing result holds its last snapshot, which no other definition continues. */
-    private static void checkChanges(LogicalPlan oldPlan, LogicalPlan newPlan) {
-        if (!oldPlan.equals(newPlan)
+    private static void checkChanges(LogicalPlan oldPlan, QueryDraft draft) {
+        if ((!oldPlan.equals(draft.plan()) || draft.options().discardsState())
                 && (ChangesNode.findIn(oldPlan).isPresent()
-                        || ChangesNode.findIn(newPlan).isPresent())) {
+                        || ChangesNode.findIn(draft.plan()).isPresent())) {
             throw new QueryException(
                     SqlState.FEATURE_NOT_SUPPORTED,
-                    "a replacement cannot change, add or remove EMIT CHANGES or the SELECT that has it, because consumers would keep"
+                    "a replacement cannot add or remove EMIT CHANGES, change a SELECT that has it or discard its state, because consumers would keep"
                             + " rows of the old definition; create the new definition under another name");
         }
     }

@@ -89,10 +89,23 @@ record Derivation(LogicalNode node, List<Span> spans) {
                 yield deriveFromWindow(extended, fill.input(), start.toReference(), end.toReference());
             }
             case OverNode over -> deriveFromFrames(over);
+            case ChangesNode changes
+            when changes.findLatest().isEmpty() -> {
+                List<NamedExpression> keys = changes.keys().stream()
+                        .map(key -> new NamedExpression("$group" + key.name(), key.toReference()))
+                        .toList();
+                var all = new Span(
+                        node,
+                        0,
+                        NamedExpression.toReferences(keys),
+                        RowPosition.before(Literal.of(Long.MIN_VALUE, PhysicalOperator.TIME.type())),
+                        RowPosition.before(changes.changeTime()));
+                yield new Derivation(changes.appendResults(keys), List.of(all));
+            }
             case ChangesNode _, LatestNode _ ->
                 throw new QueryException(
                         SqlState.FEATURE_NOT_SUPPORTED,
-                        "a changing result derives from all earlier rows of its group; select those rows from the stream");
+                        "EXPLAIN RESULT does not follow the rows of LATEST; select the last row of each key from a range of the stream, with DISTINCT ON");
             case WindowTopNNode _, StreamJoinNode _ -> deriveFromRows(node);
             case RowTopNNode topN -> {
                 Derivation rows = deriveFromRows(node);

@@ -91,9 +91,8 @@ public final class KeyPushdown {
             case ScanNode _, FilterNode _, ProjectNode _, LookupJoinNode _, TableJoinNode _, UnionNode _ -> List.of();
             case WindowAggregateNode aggregate -> NamedExpression.toReferences(aggregate.keys());
             case SessionAggregateNode sessions -> NamedExpression.toReferences(sessions.keys());
-            // The output of a ChangesNode need not have its keys, and LATEST reports errors for all keys.
-            case ChangesNode _, LatestNode _ -> List.of();
-            case OverNode _, GapFillNode _, TopNNode _, StreamJoinNode _ ->
+            case ChangesNode changes -> NamedExpression.toReferences(changes.listKeyResults());
+            case LatestNode _, OverNode _, GapFillNode _, TopNNode _, StreamJoinNode _ ->
                 base.getInputRequirements().getFirst().groupKeys();
         };
     }
@@ -104,6 +103,8 @@ public final class KeyPushdown {
         Map<Expression, Expression> sources = new HashMap<>();
         if (node instanceof ProjectNode project) {
             project.columns().forEach(column -> sources.put(column.toReference(), column.expression()));
+        } else if (node instanceof ChangesNode changes) {
+            changes.listKeyResults().forEach(result -> sources.put(result.toReference(), result.expression()));
         } else if (node.getInputRequirements().isEmpty()) {
             columns.stream()
                     .filter(column -> !(node instanceof LookupJoinNode join

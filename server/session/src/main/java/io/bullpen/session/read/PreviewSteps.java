@@ -5,6 +5,7 @@ import static io.bullpen.data.SaturatingMath.addSaturated;
 import io.bullpen.data.Position;
 import io.bullpen.plan.expression.Window;
 import io.bullpen.plan.expression.WindowGrid;
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.runtime.Step;
 import java.util.Optional;
@@ -27,7 +28,10 @@ final class PreviewSteps {
     PreviewSteps(LogicalPlan plan, long startNanos, long endNanos) {
         this.startNanos = startNanos;
         this.endNanos = endNanos;
-        windowSpanNanos = computeSpanNanos(plan);
+        // A change of a joined table revises the rows of LATEST at any later time.
+        boolean revisesRows = plan.listNodes(ChangesNode.class).stream()
+                .anyMatch(changes -> !changes.listRevisingTables().isEmpty());
+        windowSpanNanos = revisesRows ? Long.MAX_VALUE : computeSpanNanos(plan);
         maxStepNanos = plan.getTimeRequirements().windows().stream()
                 .mapToLong(Window::slideNanos)
                 .min()

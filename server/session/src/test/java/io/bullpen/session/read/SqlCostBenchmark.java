@@ -133,7 +133,25 @@ public final class SqlCostBenchmark {
                 "ROLLUP",
                 sums.replaceFirst("GROUP BY symbol", "GROUP BY ROLLUP (symbol, venue)")));
         templatesByName.forEach((name, template) -> constructs.add(new Construct(name, template, List.of("2", "100"))));
+        AGGREGATES.forEach(call -> constructs.add(createChanges("EMIT CHANGES: " + call, call, "trades", "")));
+        // Each row revises the one that is this many rows older, and a symbol has a hundredth of the selected rows.
+        String latest = "LATEST((SELECT *, trade_id %% %s AS id FROM trades), DESCRIPTOR(id))";
+        AGGREGATES.forEach(call -> constructs.add(createChanges("LATEST: " + call, call, latest, "10000", "1000000")));
+        constructs.add(createChanges(
+                "LATEST with a horizon",
+                "SUM(quantity)",
+                "LATEST(TABLE trades, DESCRIPTOR(trade_id), DESCRIPTOR(trade_time), INTERVAL '%s' SECOND)",
+                "1",
+                "100"));
         return constructs;
+    }
+
+    private static Construct createChanges(String name, String call, String source, String... sizes) {
+        return new Construct(
+                name,
+                "SELECT symbol, %s FROM %s GROUP BY symbol EMIT CHANGES EVERY INTERVAL '1' SECOND"
+                        .formatted(call, source),
+                List.of(sizes));
     }
 
     private static Construct createOver(String name, String call, String frame, String... sizes) {

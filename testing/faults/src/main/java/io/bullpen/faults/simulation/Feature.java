@@ -11,12 +11,15 @@ import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.simulation.SimulatedLog;
 import java.util.stream.Stream;
 
 /** Behavior that a scenario reaches only in some seeds, recognized at a version of its catalog. */
 public enum Feature {
     SPLIT_KEYS,
+    CHANGING_RESULT,
+    RESUMED_CHANGING_RESULT,
     DIVIDED_SHARD,
     STRATEGY_SWITCH,
     IDLE_PARTITION,
@@ -52,6 +55,11 @@ public enum Feature {
                 catalog.plans().values().stream()
                         .anyMatch(
                                 plan -> !plan.getLatest().choices().keySplits().isEmpty());
+            case CHANGING_RESULT -> streamChangingQueries(catalog).findAny().isPresent();
+            case RESUMED_CHANGING_RESULT ->
+                streamChangingQueries(catalog)
+                        .anyMatch(
+                                entry -> entry.firstVersionId() != entry.query().id());
             case DIVIDED_SHARD ->
                 cluster.findLeader().stream()
                         .flatMap(leader -> leader.getStatus().workers().stream())
@@ -158,6 +166,11 @@ public enum Feature {
         return catalog.dataflows().values().stream()
                 .flatMap(dataflow -> Stream.ofNullable(
                         dataflow.proposeGeneration().recovery().resumption()));
+    }
+
+    private static Stream<QueryEntry> streamChangingQueries(Catalog catalog) {
+        return catalog.queries().values().stream()
+                .filter(entry -> ChangesNode.findIn(entry.query().plan()).isPresent());
     }
 
     private static Stream<Generation> streamTakeovers(Catalog catalog) {

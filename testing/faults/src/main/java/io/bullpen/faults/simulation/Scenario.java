@@ -135,7 +135,7 @@ public final class Scenario {
         feeds = topics.stream()
                 .map(topic -> new SimulatedFeed(simulator, cluster.getLog(), topic))
                 .toList();
-        client = new SimulatedClient(simulator, cluster, topics);
+        client = new SimulatedClient(simulator, cluster, topics, Math.abs(seed) % 300 >= 200);
         topicFaults = new ResultTopicFaults(simulator, cluster, client);
         droppedQueries = new DroppedQueryVerifier(topicFaults::omitUnrecordedLosses);
         standbyFaults = new StandbyFaults(simulator, cluster, client);

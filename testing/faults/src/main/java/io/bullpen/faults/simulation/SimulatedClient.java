@@ -86,6 +86,23 @@ final class SimulatedClient {
             "SELECT name, window_end, SUM(amount) AS s FROM CUMULATE(TABLE events, DESCRIPTOR(event_time), INTERVAL '0.7' SECOND,"
                     + " INTERVAL '2.1' SECOND, 'Asia/Kathmandu') GROUP BY name, window_start, window_end");
 
+    /** These have changing results. */
+    private static final List<String> CHANGING_QUERIES = Stream.of(
+                    "SELECT name, SUM(amount) AS s, FIRST_VALUE(amount) AS f, MEDIAN(amount) AS m FROM events GROUP BY name",
+                    "SELECT name, FLOOR(event_time TO SECOND) AS t, LAST_VALUE(amount) AS l, 10 / MIN(amount) AS q FROM events"
+                            + " GROUP BY name, FLOOR(event_time TO SECOND) HAVING COUNT(*) <> 3",
+                    "SELECT category, COUNT(DISTINCT amount) AS c FROM events e JOIN names n ON e.name = n.name GROUP BY category",
+                    "SELECT amount, COUNT(*) AS c, MAX(name) AS m, LAST_VALUE(name) AS l FROM LATEST(TABLE events, DESCRIPTOR(name)) GROUP BY amount",
+                    "SELECT name, MEDIAN(amount) AS m, STDDEV(amount) AS s FROM LATEST(TABLE events, DESCRIPTOR(name, amount)) WHERE SECOND(event_time) % 3 > 0 GROUP BY name",
+                    "SELECT SUM(10 / amount) AS s, COUNT(*) AS c FROM LATEST(TABLE events, DESCRIPTOR(name)) e JOIN names n ON e.name = n.name WHERE category <> 'c1'",
+                    "SELECT n.name, SUM(amount) AS s, FIRST_VALUE(e.name) AS f FROM LATEST(TABLE events, DESCRIPTOR(name)) e"
+                            + " JOIN names n ON category = 'c' || CAST(amount % 3 AS VARCHAR) GROUP BY n.name",
+                    "SELECT category, t, MAX(amount) AS m, SUM(amount) AS s FROM LATEST((SELECT *, FLOOR(event_time TO SECOND) AS t FROM events),"
+                            + " DESCRIPTOR(name), DESCRIPTOR(t), INTERVAL '0.9' SECOND) e LEFT JOIN names n ON e.name = n.name GROUP BY category, t")
+            .flatMap(query -> Stream.of("0.3", "4")
+                    .map(seconds -> query + " EMIT CHANGES EVERY INTERVAL '" + seconds + "' SECOND"))
+            .toList();
+
     /** Each can stand for the table {@code events} in a query. {@code $1}, {@code $2} and {@code $3} are streams. */
     private static final List<String> COMBINATIONS = List.of(
             "SELECT * FROM $1 UNION ALL SELECT * FROM $2",
@@ -99,6 +116,7 @@ final class SimulatedClient {
     private final Simulator simulator;
     private final SimulatedCluster cluster;
     private final List<String> streams;
+    private final boolean drawsChanges;
     private final RandomGenerator random;
     private final Map<String, String> droppableQueries = new LinkedHashMap<>();
     private final Set<String> droppedQueries = new TreeSet<>();
@@ -115,6 +133,12 @@ final class SimulatedClient {
     private Map<String, String> expectedOptions = Map.of();
 
     SimulatedClient(Simulator simulator, SimulatedCluster cluster, List<String> streams) {
+        this(simulator, cluster, streams, /* drawsChanges= */ false);
+    }
+
+    /** If {@code drawsChanges}, two thirds of the queries have changing results. */
+    SimulatedClient(Simulator simulator, SimulatedCluster cluster, List<String> streams, boolean drawsChanges) {
+        this.drawsChanges = drawsChanges;
         this.simulator = simulator;
         this.cluster = cluster;
         this.streams = streams;
@@ -137,8 +161,13 @@ final class SimulatedClient {
         simulator.awaitResult(cluster.executeStatement("CREATE FUNCTION twice(x BIGINT) RETURN 2 * x"));
         simulator.awaitResult(
                 cluster.executeStatement("CREATE VIEW small_amounts AS SELECT * FROM events WHERE twice(amount) < 16"));
-        simulator.awaitResult(cluster.executeStatement(
-                drawCreation("permanent", drawQuery().replace("FROM permanent", "FROM events"), drawStart())));
+        simulator.awaitResult(cluster.executeStatement(drawCreation("permanent", drawPermanentQuery(), drawStart())));
+    }
+
+    /** Other queries read it, so it has no changing result. */
+    private String drawPermanentQuery() {
+        String query = drawQuery();
+        return query.contains("EMIT") ? drawPermanentQuery() : query.replace("FROM permanent", "FROM events");
     }
 
     /** The reference reads expired records too, so no query may start after they are gone. */
@@ -371,7 +400,8 @@ final class SimulatedClient {
 
     /** Returns a query on some of the {@code candidates}. */
     private String drawQuery(List<String> candidates) {
-        String query = QUERIES.get(random.nextInt(QUERIES.size()));
+        List<String> queries = drawsChanges && random.nextInt(3) > 0 ? CHANGING_QUERIES : QUERIES;
+        String query = queries.get(random.nextInt(queries.size()));
         if (streams.size() == 1) {
             return query;
         }
@@ -405,7 +435,7 @@ final class SimulatedClient {
     }
 
     private String drawCreation(String name, String query, String start) {
-        boolean supportsTimeSlices = Stream.of("DESCRIPTOR(", "SESSION(", "EMA(", "ASOF", "permanent")
+        boolean supportsTimeSlices = Stream.of("DESCRIPTOR(", "SESSION(", "EMA(", "ASOF", "EMIT", "permanent")
                         .noneMatch(query::contains)
                 && streams.size() == 1;
         String partitioning = supportsTimeSlices && random.nextInt(3) == 0 ? "time" : "auto";

@@ -15,7 +15,7 @@ class ScenarioTest {
 
     @Test
     void keepsEveryPromiseUnderRandomFaults() {
-        Scenario.Summary total = LongStream.range(-40, 150)
+        Scenario.Summary total = LongStream.concat(LongStream.range(-40, 150), LongStream.range(200, 230))
                 .parallel()
                 .mapToObj(seed -> Scenario.runSeed(seed, spillDirectory))
                 .reduce(Scenario.Summary::add)
