@@ -157,6 +157,11 @@ final class DirectoryJournal {
         for (int i = 0; i < ids.length; i++) {
             sizes[i] = batch.readVarintAsInt() * Long.BYTES;
         }
+        long bits = 0;
+        for (int id : ids) {
+            bits += directory.getWord(id);
+        }
+        Memory.consumeBits(bits);
         long end = 0;
         for (int i = 0; i < ids.length; i++) {
             if (sizes[i] == 0) {

@@ -30,12 +30,7 @@ public final class HashIndex {
 
     /** Writes the first ID with each of {@code count} hashes to {@code ids}, or {@link #NOT_FOUND}. */
     public void findFirstIds(int[] hashes, int count, int[] ids) {
-        space.acquire();
-        long bits = 0;
-        for (int i = 0; i < count; i++) {
-            bits += Memory.getLong(getSlotAddress(getSegment(hashes[i]), hashes[i]));
-        }
-        Memory.consumeBits(bits);
+        prefetchSlots(hashes, count);
         for (int i = 0; i < count; i++) {
             ids[i] = findId(hashes[i], _ -> true);
         }
@@ -50,6 +45,23 @@ public final class HashIndex {
             if (entry == 0 || ((int) (entry >>> Integer.SIZE) == hash && filter.test((int) entry - 1))) {
                 return (int) entry - 1;
             }
+        }
+    }
+
+    /** Makes an empty index large enough for {@code idCount} IDs. */
+    public void reserveIds(int idCount) {
+        space.acquire();
+        int slotCount = Integer.highestOneBit((idCount >> SEGMENT_BITS) / 3 * 8);
+        for (int segment = 0; slotCount > MIN_SLOT_COUNT && segment < masks.length; segment++) {
+            rebuildSegment(segment, slotCount, _ -> true);
+        }
+    }
+
+    /** Is {@link #addId} for each of {@code ids}, with overlapping cache misses. */
+    public void addIds(int[] hashes, int[] ids) {
+        prefetchSlots(hashes, ids.length);
+        for (int i = 0; i < ids.length; i++) {
+            addId(hashes[i], ids[i]);
         }
     }
 
@@ -87,6 +99,15 @@ public final class HashIndex {
             masks[segment] = 0;
             idCounts[segment] = 0;
         }
+    }
+
+    private void prefetchSlots(int[] hashes, int count) {
+        space.acquire();
+        long bits = 0;
+        for (int i = 0; i < count; i++) {
+            bits += Memory.getLong(getSlotAddress(getSegment(hashes[i]), hashes[i]));
+        }
+        Memory.consumeBits(bits);
     }
 
     private void rebuildSegment(int segment, int slotCount, IntPredicate filter) {

@@ -17,6 +17,9 @@ final class RecordDirectory {
     static final int MAX_PAGE_COUNT = 1 << (Long.SIZE - PAGE_SHIFT);
     private static final int MAX_ID_COUNT = 1 << 27;
 
+    /** A larger directory grows by a quarter instead of a half, because its unused end cannot be evicted. */
+    private static final int MIN_SLOW_GROWTH_IDS = 1 << 16;
+
     private final StateSpace space;
 
     /** Is null in a space that no checkpoint has. */
@@ -127,7 +130,7 @@ final class RecordDirectory {
             throw new MemoryExhaustedException(
                     "a shard has more than %d keys in one operator; add workers".formatted(MAX_ID_COUNT), List.of());
         }
-        int minCapacity = (Math.clamp(capacity + capacity / 2L, id + 1, MAX_ID_COUNT) + Long.SIZE - 1) & -Long.SIZE;
+        int minCapacity = (Math.clamp(capacity + capacity / (capacity < MIN_SLOW_GROWTH_IDS ? 2L : 4L), id + 1, MAX_ID_COUNT) + Long.SIZE - 1) & -Long.SIZE;
         int frameBytes = FrameAllocator.computeFrameBytes((minCapacity + 1) * Long.BYTES);
         long newAddress = space.allocatePinnedFrame(frameBytes);
         long copiedBytes = (long) capacity * Long.BYTES;

@@ -206,7 +206,7 @@ public final class RecordTable extends PagedStructure {
             ids.popInt();
         }
         if (ids.isEmpty()) {
-            // All IDs are listed, so this scan is repeated only when the directory has grown by half.
+            // All IDs are listed, so this scan is repeated only when the directory has grown.
             for (int id = getDirectory().getCapacity() - 1; id >= 0; id--) {
                 if (getWord(id) == 0) {
                     ids.add(id);

@@ -1,5 +1,9 @@
 package io.bullpen.state;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Iterator;
+import java.util.Collections;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.state.PagedStructure.FileGroup;
@@ -22,12 +26,79 @@ import java.util.SequencedSet;
  * </pre>
  */
 public final class StateFreezer {
+    /** A part describes this many pages, which takes about a millisecond. */
+    private static final int PART_WORK = 2048;
+
+    // The cost of a structure, and the bytes of a header that cost as much as a page.
+    private static final int STRUCTURE_WORK = 32;
+    private static final int HEADER_BYTES_PER_WORK = 32;
+
     private final PageFileFiller filler;
     private final boolean incremental;
     private final SequencedSet<PageFile> files = new LinkedHashSet<>();
     private final Map<StateSpace, FrozenSpace> frozenSpaces = new HashMap<>();
 
-    private record FrozenSpace(ByteSlice structures, SequencedSet<PageFile> files) {}
+    /** What the current part may still do, in pages. */
+    private long remainingWork = Long.MAX_VALUE;
+
+    /** The description of one space, which can take several parts. */
+    private final class FrozenSpace {
+        final ByteWriter target = new ByteWriter();
+        final SequencedSet<PageFile> namedFiles = new LinkedHashSet<>();
+        private final Iterator<PagedStructure> structures;
+        private Iterator<StatePage> pages = Collections.emptyIterator();
+        private long nextIndex;
+        private @Nullable PageFile lastFile;
+
+        FrozenSpace(StateSpace space) {
+            List<PagedStructure> all = space.listStructures();
+            all.forEach(PagedStructure::prepareFreeze);
+            structures = all.iterator();
+            target.writeByte(space.isReadAtRestore() ? 1 : 0);
+        }
+
+        boolean tryFinish() {
+            while (pages.hasNext() || structures.hasNext()) {
+                if (remainingWork <= 0) {
+                    return false;
+                }
+                if (pages.hasNext()) {
+                    writePage(pages.next());
+                    remainingWork--;
+                } else {
+                    beginStructure(structures.next());
+                    remainingWork -= STRUCTURE_WORK;
+                }
+            }
+            return true;
+        }
+
+        private void beginStructure(PagedStructure structure) {
+            target.writeString(structure.name);
+            target.writeVarint(structure.getKind().ordinal());
+            structure.writeFields(target);
+            Collection<StatePage> all = structure.listPages();
+            target.writeVarint(all.size());
+            pages = all.iterator();
+            nextIndex = 0;
+            lastFile = null;
+        }
+
+        private void writePage(StatePage page) {
+            PageFile.Location location = locatePage(page);
+            target.writeVarint(page.index - nextIndex);
+            target.writeVarint(page.length);
+            target.writeVarint(page.length - page.liveBytes);
+            target.writeVarint(location.file().getNumber() - (lastFile == null ? 0 : lastFile.getNumber()));
+            target.writeVarint(location.offset());
+            if (location.file() != lastFile) {
+                lastFile = location.file();
+                namedFiles.add(lastFile);
+            }
+            location.file().addLiveBytes(page.liveBytes);
+            nextIndex = page.index + 1;
+        }
+    }
 
     private StateFreezer(PageFileFiller filler, boolean incremental) {
         this.filler = filler;
@@ -44,16 +115,43 @@ public final class StateFreezer {
         return new StateFreezer(new PageFileFiller(store), false);
     }
 
+    /** Lets {@link #tryFreezeSpace} work for about a millisecond. Until the first call, it has no limit. */
+    public void beginPart() {
+        remainingWork = PART_WORK;
+    }
+
+    /** Counts the writing of an operator's header as work of the current part. */
+    public void addHeaderWork(int byteCount) {
+        remainingWork -= byteCount / HEADER_BYTES_PER_WORK;
+    }
+
+    public boolean isPartFinished() {
+        return remainingWork <= 0;
+    }
+
+    /** Returns false if the current part has ended first. Then {@code space} must not change until a later call returns true. */
+    public boolean tryFreezeSpace(StateSpace space) {
+        space.acquire();
+        try {
+            return frozenSpaces.computeIfAbsent(space, FrozenSpace::new).tryFinish();
+        } finally {
+            space.abandonAddresses();
+        }
+    }
+
     /** Returns the directory of {@code spaces}. One that is in several directories is frozen, and later restored, once. */
     public ByteSlice freezeSpaces(List<StateSpace> spaces) {
         SequencedSet<PageFile> namedFiles = new LinkedHashSet<>();
         ByteWriter body = new ByteWriter();
         body.writeVarint(spaces.size());
         for (StateSpace space : spaces) {
-            FrozenSpace frozen = frozenSpaces.computeIfAbsent(space, this::freezeSpace);
-            namedFiles.addAll(frozen.files());
+            while (!tryFreezeSpace(space)) {
+                beginPart();
+            }
+            FrozenSpace frozen = Objects.requireNonNull(frozenSpaces.get(space));
+            namedFiles.addAll(frozen.namedFiles);
             body.writeVarint(space.number);
-            body.writeSlice(frozen.structures());
+            body.writeSlice(frozen.target.toSlice());
         }
         files.addAll(namedFiles);
 
@@ -67,46 +165,6 @@ public final class StateFreezer {
     /** Returns the files that the directories name. The caller stores or releases those that are frozen. */
     public List<PageFile> listFiles() {
         return List.copyOf(files);
-    }
-
-    private FrozenSpace freezeSpace(StateSpace space) {
-        SequencedSet<PageFile> namedFiles = new LinkedHashSet<>();
-        ByteWriter target = new ByteWriter();
-        space.acquire();
-        try {
-            target.writeByte(space.isReadAtRestore() ? 1 : 0);
-            List<PagedStructure> structures = space.listStructures();
-            structures.forEach(PagedStructure::prepareFreeze);
-            for (PagedStructure structure : structures) {
-                target.writeString(structure.name);
-                target.writeVarint(structure.getKind().ordinal());
-                structure.writeFields(target);
-                writePages(target, structure.listPages(), namedFiles);
-            }
-        } finally {
-            space.abandonAddresses();
-        }
-        return new FrozenSpace(target.toSlice(), namedFiles);
-    }
-
-    private void writePages(ByteWriter target, Collection<StatePage> pages, SequencedSet<PageFile> namedFiles) {
-        target.writeVarint(pages.size());
-        long nextIndex = 0;
-        PageFile lastFile = null;
-        for (StatePage page : pages) {
-            PageFile.Location location = locatePage(page);
-            target.writeVarint(page.index - nextIndex);
-            target.writeVarint(page.length);
-            target.writeVarint(page.length - page.liveBytes);
-            target.writeVarint(location.file().getNumber() - (lastFile == null ? 0 : lastFile.getNumber()));
-            target.writeVarint(location.offset());
-            if (location.file() != lastFile) {
-                lastFile = location.file();
-                namedFiles.add(lastFile);
-            }
-            location.file().addLiveBytes(page.liveBytes);
-            nextIndex = page.index + 1;
-        }
     }
 
     private PageFile.Location locatePage(StatePage page) {

@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.state.StateStore;
+import io.bullpen.dataflow.memory.PageList;
+import io.bullpen.dataflow.graph.state.SectionWriter;
 import io.bullpen.dataflow.graph.edge.RowCounter;
 import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.graph.output.OutputCollector;
@@ -52,6 +55,8 @@ final class Fragment {
     private final AtomicLong work = new AtomicLong();
 
     private Set<Integer> appliedStops = Set.of();
+
+    private final AtomicLong maxFreezeNanos = new AtomicLong();
 
     /** {@code channelIndexes} numbers the channels of the whole graph. */
     Fragment(WorkQueue parentQueue, BufferPool pool, GraphContext context, IntSupplier channelIndexes) {
@@ -145,14 +150,38 @@ final class Fragment {
         });
     }
 
-    /** Runs {@code action} between the last step that {@code stage} has started and its next one. */
-    <T> CompletableFuture<T> runAfterStage(Stage stage, Supplier<T> action) {
-        return stage.appendWork(() -> queue.submitItem(Long.MIN_VALUE + 1, () -> gauges.runExclusively(action)));
+    /** Returns the state of {@code stage} between the last step that it has started and its next one. That takes several work items. */
+    CompletableFuture<PageList> startWritingState(Stage stage, StateStore store) {
+        return stage.appendWork(() -> {
+            CompletableFuture<PageList> section = new CompletableFuture<>();
+            writeNextPart(stage.createSectionWriter(store), section);
+            return section;
+        });
+    }
+
+    /** Returns the longest work item of {@link #startWritingState} so far. */
+    long getMaxFreezeNanos() {
+        return maxFreezeNanos.get();
     }
 
     /** Returns a gauge of the memory of the buffers and caches. It clears the caches if they exceed {@code maxCacheBytes}. */
     Supplier<Long> addBufferGauge(long maxCacheBytes) {
         return gauges.addGauge(0L, () -> reconcileBuffers(maxCacheBytes));
+    }
+
+    private void writeNextPart(SectionWriter writer, CompletableFuture<PageList> section) {
+        var _ = queue.submitItem(Long.MIN_VALUE + 1, () -> {
+                    long startNanos = nanoClock.getAsLong();
+                    Optional<PageList> written = gauges.runExclusively(writer::writeNextPart);
+                    maxFreezeNanos.accumulateAndGet(nanoClock.getAsLong() - startNanos, Math::max);
+                    written.ifPresentOrElse(section::complete, () -> writeNextPart(writer, section));
+                    return written;
+                })
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        section.completeExceptionally(failure);
+                    }
+                });
     }
 
     private long reconcileBuffers(long maxCacheBytes) {

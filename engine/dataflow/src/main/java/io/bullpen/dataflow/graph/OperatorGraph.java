@@ -2,7 +2,7 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.graph.state.NodeState;
-import io.bullpen.dataflow.graph.state.StateFileFormat;
+import io.bullpen.dataflow.graph.state.SectionWriter;
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.memory.PageList;
@@ -120,8 +120,7 @@ public final class OperatorGraph implements TaskGraph {
         for (Fragment fragment : parts.getFragments()) {
             Stage stage = fragment.getStages().findStage(stageIndex);
             if (stage != null) {
-                sections.add(fragment.runAfterStage(
-                        stage, () -> stage.writeState(parts.context().pages().getStateStore())));
+                sections.add(fragment.startWritingState(stage, parts.context().pages().getStateStore()));
             }
         }
         return Futures.collectAll(sections).thenApply(written -> {
@@ -129,6 +128,11 @@ public final class OperatorGraph implements TaskGraph {
             written.forEach(state::addPages);
             return state;
         });
+    }
+
+    @Override
+    public long getMaxFreezeNanos() {
+        return parts.getFragments().stream().mapToLong(Fragment::getMaxFreezeNanos).max().orElse(0);
     }
 
     @Override
@@ -147,7 +151,7 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public PageList writeQueryState(List<String> nodeIds) {
-        return StateFileFormat.writeQueryState(
+        return SectionWriter.writeQueryState(
                 nodeIds.stream()
                         .map(id -> Objects.requireNonNull(
                                 parts.state().statefulNodes().get(id), id))

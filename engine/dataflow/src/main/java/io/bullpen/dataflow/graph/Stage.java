@@ -1,6 +1,6 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.dataflow.graph.state.StateFileFormat;
+import io.bullpen.dataflow.graph.state.SectionWriter;
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.runtime.StageChannel;
@@ -119,9 +119,8 @@ final class Stage {
         return statefulNodes.stream().mapToLong(StatefulNode::getRetainedBytes).sum();
     }
 
-    PageList writeState(StateStore store) {
-        return StateFileFormat.writeCheckpoint(
-                statefulNodes.stream().filter(node -> !node.isStopped()).toList(), store);
+    SectionWriter createSectionWriter(StateStore store) {
+        return SectionWriter.forCheckpoint(statefulNodes, store);
     }
 
     Step getStep() {

@@ -65,6 +65,9 @@ public interface TaskGraph {
      */
     CompletableFuture<PageList> startWritingState(int stage);
 
+    /** Returns the longest time for which {@link #startWritingState} has occupied a thread at once. */
+    long getMaxFreezeNanos();
+
     default PageList writeState(int stage) {
         return Futures.awaitResult(startWritingState(stage));
     }

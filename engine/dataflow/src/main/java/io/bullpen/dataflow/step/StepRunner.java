@@ -296,13 +296,10 @@ public final class StepRunner {
             advanceSteps();
         });
         if (step.getAnnouncement().checkpoint()) {
-            CompletableFuture<Long> outputMillis = output.thenApply(_ -> scope.getElapsedMillis());
             CompletableFuture<PageList> state = graph.startWritingState(stage);
             step.addState(state);
-            scope.whenDone(
-                    state.thenCombine(outputMillis, (_, startMillis) -> scope.getElapsedMillis() - startMillis),
-                    millis -> {
-                        counters.recordMaximum(TaskMetric.MAX_SNAPSHOT_MILLIS, millis);
+            scope.whenDone(state, _ -> {
+                        counters.recordMaximum(TaskMetric.MAX_SNAPSHOT_MILLIS, TimeUnit.NANOSECONDS.toMillis(graph.getMaxFreezeNanos()));
                         advanceSteps();
                     });
         }

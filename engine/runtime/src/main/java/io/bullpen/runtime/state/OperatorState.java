@@ -143,10 +143,15 @@ public final class OperatorState implements AutoCloseable {
         unopenedNames.clear();
     }
 
+    /** Does the work of {@link #freezeSpaces} that fits the current part of {@code freezer}, and returns true if none remains. */
+    public boolean tryFreezeSpaces(StateFreezer freezer) {
+        writeNewKeys();
+        return freezer.tryFreezeSpace(keys.getSpace()) && freezer.tryFreezeSpace(space);
+    }
+
     /** Returns the directory of two spaces: that of the key table, and that of the structures. */
     public ByteSlice freezeSpaces(StateFreezer freezer) {
-        keys.writeNewKeys();
-        valueTables.values().forEach(KeyTable::writeNewKeys);
+        writeNewKeys();
         return freezer.freezeSpaces(List.of(keys.getSpace(), space));
     }
 
@@ -173,6 +178,11 @@ public final class OperatorState implements AutoCloseable {
     public void close() {
         forEachSpace(StateSpace::close);
         keys.close();
+    }
+
+    private void writeNewKeys() {
+        keys.writeNewKeys();
+        valueTables.values().forEach(KeyTable::writeNewKeys);
     }
 
     private void forEachSpace(Consumer<StateSpace> action) {

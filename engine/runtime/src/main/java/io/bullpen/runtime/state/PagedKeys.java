@@ -46,12 +46,10 @@ final class PagedKeys {
         cache = createCache();
         index = space.getHashIndex();
         int[] allIds = ids.listIds();
+        index.reserveIds(allIds.length);
         for (int start = 0; start < allIds.length; start += HASHED_KEYS_PER_BATCH) {
             int[] batch = Arrays.copyOfRange(allIds, start, Math.min(start + HASHED_KEYS_PER_BATCH, allIds.length));
-            int[] hashes = records.hashRecords(batch);
-            for (int i = 0; i < batch.length; i++) {
-                index.addId(hashes[i], batch[i]);
-            }
+            index.addIds(records.hashRecords(batch), batch);
             space.releaseAddresses();
         }
     }

@@ -142,7 +142,9 @@ public final class StoredKeys implements AutoCloseable {
     }
 
     void writeNewKeys() {
-        useSpace(table::writeNewKeys);
+        if (table.countUnwrittenKeys() > 0) {
+            useSpace(table::writeNewKeys);
+        }
     }
 
     private void sweepTable() {

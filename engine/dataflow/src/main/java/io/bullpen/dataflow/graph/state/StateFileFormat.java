@@ -59,16 +59,6 @@ public final class StateFileFormat {
         }
     }
 
-    /** Returns the section of {@code nodes} in the next checkpoint. */
-    public static PageList writeCheckpoint(List<StatefulNode> nodes, StateStore store) {
-        return writeSection(nodes, index -> nodes.get(index).getId(), StateFreezer.forCheckpoint(store));
-    }
-
-    /** Returns the state of a suspended query. It resumes under other node IDs, so its nodes are named by their indexes. */
-    public static PageList writeQueryState(List<StatefulNode> nodes, StateStore store) {
-        return writeSection(nodes, Integer::toString, StateFreezer.forCopy(store));
-    }
-
     static void writeSectionHeader(ByteWriter target, int entryCount) {
         target.writeVarint(VERSION);
         target.writeVarint(entryCount);
@@ -80,18 +70,4 @@ public final class StateFileFormat {
         target.writeInt(contentLength);
     }
 
-    private static PageList writeSection(List<StatefulNode> nodes, IntFunction<String> names, StateFreezer freezer) {
-        ByteWriter target = new ByteWriter();
-        writeSectionHeader(target, nodes.size());
-        ByteWriter content = new ByteWriter();
-        for (int index = 0; index < nodes.size(); index++) {
-            content.setLength(0);
-            nodes.get(index).freezeState(freezer, content);
-            writeEntryHeader(target, names.apply(index), PAGES, content.getLength());
-            target.writeBytes(content.getArray(), 0, content.getLength());
-        }
-        PageList section = PageList.of(target.toSlice());
-        section.addPageFiles(freezer.listFiles());
-        return section;
-    }
 }

@@ -21,7 +21,6 @@ import io.bullpen.runtime.state.OperatorState;
 import io.bullpen.runtime.state.StoredKeys;
 import io.bullpen.runtime.window.WindowMergeOperator;
 import io.bullpen.state.MemoryExhaustedException;
-import io.bullpen.state.StateFreezer;
 import io.bullpen.state.StateStore;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -277,13 +276,11 @@ public final class StatefulNode implements Operator {
         }
     }
 
-    /** Writes the directory of the spaces, and then the header. */
-    void freezeState(StateFreezer freezer, ByteWriter target) {
+    /** Returns the state with everything that the operator has, so that it can be frozen. */
+    OperatorState flushState() {
         OperatorState current = getState();
         StateTransfers.flushState(operator, current);
-        target.writeSlice(current.freezeSpaces(freezer));
-        ByteSlice header = current.getHeader();
-        target.writeBytes(header.array(), header.offset(), header.length());
+        return current;
     }
 
     /** Takes over {@code source}, all of whose keys belong to this shard. */
