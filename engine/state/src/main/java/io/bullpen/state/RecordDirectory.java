@@ -130,7 +130,11 @@ final class RecordDirectory {
             throw new MemoryExhaustedException(
                     "a shard has more than %d keys in one operator; add workers".formatted(MAX_ID_COUNT), List.of());
         }
-        int minCapacity = (Math.clamp(capacity + capacity / (capacity < MIN_SLOW_GROWTH_IDS ? 2L : 4L), id + 1, MAX_ID_COUNT) + Long.SIZE - 1) & -Long.SIZE;
+        int minCapacity =
+                (Math.clamp(capacity + capacity / (capacity < MIN_SLOW_GROWTH_IDS ? 2L : 4L), id + 1, MAX_ID_COUNT)
+                                + Long.SIZE
+                                - 1)
+                        & -Long.SIZE;
         int frameBytes = FrameAllocator.computeFrameBytes((minCapacity + 1) * Long.BYTES);
         long newAddress = space.allocatePinnedFrame(frameBytes);
         long copiedBytes = (long) capacity * Long.BYTES;

@@ -1,18 +1,18 @@
 package io.bullpen.state;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Iterator;
-import java.util.Collections;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.state.PagedStructure.FileGroup;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes spaces at one step boundary, and assigns the pages that no stored file has to new {@link PageFile}s. It copies no

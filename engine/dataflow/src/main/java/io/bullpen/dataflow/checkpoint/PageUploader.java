@@ -27,6 +27,9 @@ final class PageUploader {
     /** This much garbage is always allowed. */
     private static final long MIN_GARBAGE_BYTES = 8 << 20;
 
+    /** A state of this size is written to the log whole, which costs less than the records that its old files would keep. */
+    private static final long MAX_REWRITTEN_BYTES = 4 << 10;
+
     /** A smaller blob counts as this large, so that small files are merged. */
     private static final long MIN_BLOB_WEIGHT_BYTES = 256 << 10;
 
@@ -153,7 +156,7 @@ final class PageUploader {
         long minOffset =
                 manifest.offsets().end() - writersPerPartition * maxStoredBytes / StoredFormat.MAX_PAYLOAD_BYTES;
         storedFiles.forEach((file, stored) -> {
-            if (stored.offsets().start() < minOffset) {
+            if (stored.offsets().start() < minOffset || referencedBytes <= MAX_REWRITTEN_BYTES) {
                 file.retire();
             }
         });

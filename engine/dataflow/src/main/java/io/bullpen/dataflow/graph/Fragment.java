@@ -1,13 +1,12 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.state.StateStore;
-import io.bullpen.dataflow.memory.PageList;
-import io.bullpen.dataflow.graph.state.SectionWriter;
 import io.bullpen.dataflow.graph.edge.RowCounter;
 import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.graph.output.OutputCollector;
 import io.bullpen.dataflow.graph.output.OutputSharing;
 import io.bullpen.dataflow.graph.output.PagedChunk;
+import io.bullpen.dataflow.graph.state.SectionWriter;
+import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.SerialQueue;
 import io.bullpen.environment.WorkQueue;
@@ -15,6 +14,7 @@ import io.bullpen.exchange.RowChannel;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.Step;
+import io.bullpen.state.StateStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

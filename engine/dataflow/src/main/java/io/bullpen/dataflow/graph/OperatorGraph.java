@@ -120,7 +120,8 @@ public final class OperatorGraph implements TaskGraph {
         for (Fragment fragment : parts.getFragments()) {
             Stage stage = fragment.getStages().findStage(stageIndex);
             if (stage != null) {
-                sections.add(fragment.startWritingState(stage, parts.context().pages().getStateStore()));
+                sections.add(fragment.startWritingState(
+                        stage, parts.context().pages().getStateStore()));
             }
         }
         return Futures.collectAll(sections).thenApply(written -> {
@@ -132,7 +133,10 @@ public final class OperatorGraph implements TaskGraph {
 
     @Override
     public long getMaxFreezeNanos() {
-        return parts.getFragments().stream().mapToLong(Fragment::getMaxFreezeNanos).max().orElse(0);
+        return parts.getFragments().stream()
+                .mapToLong(Fragment::getMaxFreezeNanos)
+                .max()
+                .orElse(0);
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.bullpen.dataflow.graph;
 
 import io.bullpen.dataflow.graph.state.SectionWriter;
 import io.bullpen.dataflow.graph.state.StatefulNode;
-import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.runtime.StageChannel;
 import io.bullpen.runtime.StageLink;
 import io.bullpen.runtime.Step;

@@ -299,9 +299,10 @@ public final class StepRunner {
             CompletableFuture<PageList> state = graph.startWritingState(stage);
             step.addState(state);
             scope.whenDone(state, _ -> {
-                        counters.recordMaximum(TaskMetric.MAX_SNAPSHOT_MILLIS, TimeUnit.NANOSECONDS.toMillis(graph.getMaxFreezeNanos()));
-                        advanceSteps();
-                    });
+                counters.recordMaximum(
+                        TaskMetric.MAX_SNAPSHOT_MILLIS, TimeUnit.NANOSECONDS.toMillis(graph.getMaxFreezeNanos()));
+                advanceSteps();
+            });
         }
     }
 

@@ -6,10 +6,6 @@ import io.bullpen.data.ByteWriter;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.memory.PageList;
-import io.bullpen.state.StateFreezer;
-import io.bullpen.state.StateStore;
-import java.util.List;
-import java.util.function.IntFunction;
 
 /**
  * A shard's state file, which has one section per stage and fragment. It only names the pages of the nodes.
@@ -69,5 +65,4 @@ public final class StateFileFormat {
         target.writeByte(kind);
         target.writeInt(contentLength);
     }
-
 }

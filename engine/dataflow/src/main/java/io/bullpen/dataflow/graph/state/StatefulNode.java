@@ -1,7 +1,6 @@
 package io.bullpen.dataflow.graph.state;
 
 import io.bullpen.data.ByteSlice;
-import io.bullpen.data.ByteWriter;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.state.legacy.SnapshotChain;
 import io.bullpen.exchange.Router;
