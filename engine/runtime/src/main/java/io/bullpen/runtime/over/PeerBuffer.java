@@ -1,10 +1,13 @@
 package io.bullpen.runtime.over;
 
+import static io.bullpen.runtime.MaskKernels.LONGS;
+
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.ColumnReader;
+import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.over.block.ColumnBuffer;
 import io.bullpen.runtime.over.block.ForwardingColumn;
 import io.bullpen.runtime.over.block.FrameRows;
@@ -17,6 +20,7 @@ import io.bullpen.runtime.over.block.ValueArray;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import jdk.incubator.vector.LongVector;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +33,9 @@ final class PeerBuffer {
     private final Supplier<ValueArray> times;
     private final ColumnReader tileTimes;
     private final Supplier<int[]> lastPeers;
+    /** The rows that a peer follows. */
+    private final Supplier<RowMask> peerBuffer;
+
     private final RowRange heldRows;
     private final RowIndexes rowIndexes = new RowIndexes();
     private final List<BufferedColumn> columns = new ArrayList<>();
@@ -45,6 +52,7 @@ final class PeerBuffer {
         tileTimes = rows.getTile().getScope().bind(PhysicalOperator.TIME);
         Supplier<int[]> buffer = rows.getBorrower().bindIndexArray();
         lastPeers = rows.getTile().getScope().cachePerBatch(() -> findLastPeers(buffer.get()));
+        peerBuffer = rows.getBorrower().bindBuffer(RowMask.class, RowMask::new);
         heldRows = new RowRange(rows.getTile().getScope().getPool());
     }
 
@@ -104,21 +112,37 @@ final class PeerBuffer {
         return byteCount;
     }
 
+    /** Fills {@code target} only if it sets {@link #hasPeers}. */
     private int[] findLastPeers(int[] target) {
         RowSelection selection = rows.readSelection();
         long[] rowTimes = times.get().getWords();
-        int[] runsByRow = selection.getRunsByRow();
-        int lastPeer = selection.getRowCount() - 1;
-        target[lastPeer] = lastPeer;
-        int anyPeerMask = 0;
-        for (int row = lastPeer - 1; row >= 0; row--) {
-            long difference = (rowTimes[row] ^ rowTimes[row + 1]) | (runsByRow[row] ^ runsByRow[row + 1]);
-            int peerMask = (int) (~(difference | -difference) >> 63);
-            lastPeer = (lastPeer & peerMask) | (row & ~peerMask);
-            target[row] = lastPeer;
-            anyPeerMask |= peerMask;
+        int rowCount = selection.getRowCount();
+        long[] words = peerBuffer.get().getWords();
+        int wordCount = RowMask.countWords(rowCount);
+        for (int word = 0; word < wordCount; word++) {
+            long bits = 0;
+            for (int row = word * Long.SIZE; row < Math.min(rowCount, (word + 1) * Long.SIZE); row += LONGS.length()) {
+                LongVector nextTimes = LongVector.fromArray(LONGS, rowTimes, row + 1);
+                bits |= LongVector.fromArray(LONGS, rowTimes, row).eq(nextTimes).toLong() << row;
+            }
+            words[word] = bits;
         }
-        hasPeers = anyPeerMask != 0;
+        words[wordCount - 1] &= -1L >>> -rowCount;
+        int[] starts = selection.getStarts();
+        for (int run = 1; run <= selection.getRunCount(); run++) {
+            words[(starts[run] - 1) / Long.SIZE] &= ~(1L << (starts[run] - 1));
+        }
+        hasPeers = false;
+        for (int word = wordCount - 1; word >= 0; word--) {
+            if (words[word] != 0 && !hasPeers) {
+                hasPeers = true;
+                System.arraycopy(RowMask.listAllRows(), 0, target, 0, rowCount);
+            }
+            for (long bits = Long.reverse(words[word]); bits != 0; bits &= bits - 1) {
+                int row = word * Long.SIZE + Long.SIZE - 1 - Long.numberOfTrailingZeros(bits);
+                target[row] = target[row + 1];
+            }
+        }
         return target;
     }
 

@@ -1,6 +1,7 @@
 package io.bullpen.runtime.over.block;
 
 import io.bullpen.data.Vector;
+import io.bullpen.runtime.MaskKernels;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -54,11 +55,11 @@ public final class ValueArray {
         return wide ? highWords[index] : words[index] >> 63;
     }
 
-    /** Discards all values, and makes room for {@code capacity} of them. */
+    /** Discards all values, and makes room for {@code capacity} of them, and for a whole vector from the last. */
     public void reset(int capacity, boolean hasHighWords) {
         wide = hasHighWords;
-        words = LongArrays.grow(words, capacity, 0);
-        highWords = LongArrays.grow(highWords, wide ? capacity : 0, 0);
+        words = LongArrays.grow(words, capacity + MaskKernels.LONGS.length(), 0);
+        highWords = LongArrays.grow(highWords, wide ? capacity + MaskKernels.LONGS.length() : 0, 0);
     }
 
     /** Replaces the values by the first {@code count} rows of {@code source}. An error becomes NULL. */

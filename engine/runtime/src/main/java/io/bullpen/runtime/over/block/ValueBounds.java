@@ -1,9 +1,13 @@
 package io.bullpen.runtime.over.block;
 
+import static io.bullpen.runtime.MaskKernels.LONGS;
+
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * Bounds of the values of some {@link ValueArray}s, other than NULLs.
@@ -20,21 +24,14 @@ public record ValueBounds(long minWord, long maxWord, int highWordBits, int minE
     /** Returns the bounds of the first {@code count} of {@code values}, which have {@code type}. */
     public static ValueBounds measureValues(ValueArray values, int count, SqlType type) {
         long[] words = values.getWords();
-        int doubleCount = type.kind() == TypeKind.DOUBLE ? count : 0;
-        long minMagnitude = Long.MAX_VALUE;
-        long maxMagnitude = 0;
-        for (int i = 0; i < doubleCount; i++) {
-            // Subtracting 1 turns zero, and NULL, whose word is that of -0.0, into the largest magnitude.
-            minMagnitude = Math.min(minMagnitude, (words[i] - 1) & Long.MAX_VALUE);
-            maxMagnitude = Math.max(maxMagnitude, words[i] & Long.MAX_VALUE);
-        }
-        long minPredecessor = Long.MAX_VALUE;
-        long maxWord = Long.MIN_VALUE;
-        for (int i = 0; i < count; i++) {
-            // Subtracting 1 turns NULL into the greatest word.
-            minPredecessor = Math.min(minPredecessor, words[i] - 1);
-            maxWord = Math.max(maxWord, words[i]);
-        }
+        long[] magnitudes = type.kind() == TypeKind.DOUBLE
+                ? findExtremes(words, count, Long.MAX_VALUE)
+                : new long[] {Long.MAX_VALUE, 0};
+        long minMagnitude = magnitudes[0];
+        long maxMagnitude = Math.max(magnitudes[1], 0);
+        long[] extremes = findExtremes(words, count, -1);
+        long minPredecessor = extremes[0];
+        long maxWord = extremes[1];
         return new ValueBounds(
                 maxWord == ValueArray.NULL_WORD ? Long.MAX_VALUE : minPredecessor + 1,
                 maxWord,
@@ -84,6 +81,28 @@ public record ValueBounds(long minWord, long maxWord, int highWordBits, int minE
                 source.readVarintAsInt(),
                 source.readVarintAsInt(),
                 source.readVarintAsInt());
+    }
+
+    /**
+     * Returns the least predecessor and the greatest of the first {@code count} of {@code words}, each ANDed with {@code bits}. The
+     * predecessor of NULL is the greatest word. So is the magnitude of that of a double that is zero or NULL.
+     */
+    private static long[] findExtremes(long[] words, int count, long bits) {
+        LongVector minimums = LongVector.broadcast(LONGS, Long.MAX_VALUE);
+        LongVector maximums = LongVector.broadcast(LONGS, Long.MIN_VALUE);
+        int index = 0;
+        for (; index < LONGS.loopBound(count); index += LONGS.length()) {
+            LongVector loaded = LongVector.fromArray(LONGS, words, index);
+            minimums = minimums.min(loaded.sub(1).and(bits));
+            maximums = maximums.max(loaded.and(bits));
+        }
+        long min = minimums.reduceLanes(VectorOperators.MIN);
+        long max = maximums.reduceLanes(VectorOperators.MAX);
+        for (; index < count; index++) {
+            min = Math.min(min, (words[index] - 1) & bits);
+            max = Math.max(max, words[index] & bits);
+        }
+        return new long[] {min, max};
     }
 
     private static int countMagnitudeBits(long[] words, int count) {

@@ -1,91 +1,102 @@
 package io.bullpen.runtime.over.function;
 
+import static io.bullpen.runtime.MaskKernels.LONGS;
+
 import io.bullpen.runtime.over.block.RowSelection;
+import jdk.incubator.vector.LongVector;
 
 /**
- * One digit of the values that enter and leave the frames of a selection. Its methods write the sum of each row's frame to
- * {@code sums}, and advance {@code runSums} from the start to the end of each run. They may overwrite {@code leaving}.
- *
- * @param enteringRows has the index in {@code entering} of each row
- * @param leavingIndexes is what the cursor returned together with {@code leaving}
+ * Loops over one digit of the values that enter and leave the frames of a selection. They write the sum of each row's frame to
+ * {@code sums}, advance {@code runSums} from the start to the end of each run, and may overwrite {@code leaving}.
  */
-@SuppressWarnings("ArrayRecordComponent") // It only passes buffers to loops.
-record FrameChanges(long[] entering, int[] enteringRows, long[] leaving, int[] leavingIndexes) {
-    void sumRowsFrames(RowSelection selection, int limit, long[] runSums, long[] sums) {
-        if (selection.hasLongRuns()) {
-            sumLongRuns(selection, limit, runSums, sums);
-            return;
+final class FrameChanges {
+    private FrameChanges() {}
+
+    /** Writes the sum of the first i + 1 of {@code rows} of {@code digits} to element i + 1 of {@code prefixSums}. */
+    static void computePrefixSums(long[] digits, int[] rows, int count, long[] prefixSums) {
+        long sum = 0;
+        prefixSums[0] = 0;
+        for (int row = 0; row < count; row++) {
+            sum += digits[rows[row]];
+            prefixSums[row + 1] = sum;
         }
-        int[] starts = selection.getStarts();
-        for (int run = 0, runCount = limit < selection.getLongestRunLength() ? selection.getRunCount() : 0;
-                run < runCount;
-                run++) {
-            for (int row = starts[run] + limit; row < starts[run + 1]; row++) {
-                leaving[row] = entering[enteringRows[row - limit]];
-            }
-        }
-        sumShortRuns(selection.getRunsByRow(), selection.getRowCount(), leaving, runSums, sums);
     }
 
-    /** Any number of values can leave at a row. A difference of prefix sums adds them up without a branch. */
-    void sumRangeFrames(RowSelection selection, long[] runSums, long[] sums) {
-        int rowCount = selection.getRowCount();
+    /** For a ROWS frame of {@code limit} rows. {@code listStarts} has the index of the first of each run in {@code leaving}. */
+    static void sumLongRuns(
+            RowSelection selection,
+            int limit,
+            long[] prefixSums,
+            long[] leaving,
+            int[] listStarts,
+            long[] runSums,
+            long[] sums) {
+        int[] starts = selection.getStarts();
+        for (int run = 0, runCount = selection.getRunCount(); run < runCount; run++) {
+            int start = starts[run];
+            int end = starts[run + 1];
+            long subtrahend = prefixSums[start] - runSums[run];
+            int count = listStarts[run + 1] - listStarts[run];
+            for (int index = 0, first = listStarts[run]; index < count; index++) {
+                subtrahend += leaving[first + index];
+                sums[start + index] = prefixSums[start + 1 + index] - subtrahend;
+            }
+            for (int row = start + count; row < end; row += LONGS.length()) {
+                LongVector.fromArray(LONGS, prefixSums, row + 1)
+                        .sub(LongVector.fromArray(LONGS, prefixSums, row + 1 - limit))
+                        .intoArray(sums, row);
+            }
+            runSums[run] = sums[end - 1];
+        }
+    }
+
+    /** Completes {@code leaving}, which has an element per row of a ROWS frame, with the rows of the tile that leave it. */
+    static void copyTileRows(RowSelection selection, int limit, long[] digits, int[] rows, long[] leaving) {
+        int[] starts = selection.getStarts();
+        int runCount = limit < selection.getLongestRunLength() ? selection.getRunCount() : 0;
+        for (int run = 0; run < runCount; run++) {
+            for (int row = starts[run] + limit; row < starts[run + 1]; row++) {
+                leaving[row] = digits[rows[row - limit]];
+            }
+        }
+    }
+
+    /** Writes the total of the values that leave a RANGE frame at each row. A difference of prefix sums needs no branch. */
+    static void addLeavingValues(long[] leaving, int[] leavingEnds, int rowCount, long[] totals) {
         long total = 0;
-        for (int i = 0, count = leavingIndexes[rowCount - 1]; i <= count; i++) {
+        for (int i = 0, count = leavingEnds[rowCount - 1]; i <= count; i++) {
             long addend = leaving[i];
             leaving[i] = total;
             total += addend;
         }
         long previousTotal = 0;
         for (int row = 0; row < rowCount; row++) {
-            long nextTotal = leaving[leavingIndexes[row]];
-            sums[row] = nextTotal - previousTotal;
+            long nextTotal = leaving[leavingEnds[row]];
+            totals[row] = nextTotal - previousTotal;
             previousTotal = nextTotal;
         }
+    }
+
+    /** At row i, element {@code rows[i]} of {@code digits} enters, and element i of {@code leaving}, which may be {@code sums}, leaves. */
+    static void sumRows(
+            RowSelection selection, long[] digits, int[] rows, long[] leaving, long[] runSums, long[] sums) {
         if (!selection.hasLongRuns()) {
-            sumShortRuns(selection.getRunsByRow(), rowCount, sums, runSums, sums);
+            int[] runsByRow = selection.getRunsByRow();
+            for (int row = 0, rowCount = selection.getRowCount(); row < rowCount; row++) {
+                long sum = runSums[runsByRow[row]] + (digits[rows[row]] - leaving[row]);
+                runSums[runsByRow[row]] = sum;
+                sums[row] = sum;
+            }
             return;
         }
         int[] starts = selection.getStarts();
         for (int run = 0; run < selection.getRunCount(); run++) {
-            runSums[run] = sumRows(starts[run], starts[run + 1], sums, 0, runSums[run], sums);
-        }
-    }
-
-    private void sumLongRuns(RowSelection selection, int limit, long[] runSums, long[] sums) {
-        int[] starts = selection.getStarts();
-        for (int run = 0; run < selection.getRunCount(); run++) {
-            int end = starts[run + 1];
-            int storedEnd = Math.min(end, starts[run] + limit);
-            long sum = sumRows(starts[run], storedEnd, leaving, leavingIndexes[run] - starts[run], runSums[run], sums);
-            runSums[run] = storedEnd < end ? sumTileRows(storedEnd, end, limit, sum, sums) : sum;
-        }
-    }
-
-    /** Subtracts the element of {@code subtrahends} at {@code offset} from each row. Returns the last sum. */
-    private long sumRows(int start, int end, long[] subtrahends, int offset, long previousSum, long[] sums) {
-        long sum = previousSum;
-        for (int row = start; row < end; row++) {
-            sum += entering[enteringRows[row]] - subtrahends[row + offset];
-            sums[row] = sum;
-        }
-        return sum;
-    }
-
-    private long sumTileRows(int start, int end, int limit, long previousSum, long[] sums) {
-        long sum = previousSum;
-        for (int row = start; row < end; row++) {
-            sum += entering[enteringRows[row]] - entering[enteringRows[row - limit]];
-            sums[row] = sum;
-        }
-        return sum;
-    }
-
-    private void sumShortRuns(int[] runsByRow, int rowCount, long[] subtrahends, long[] runSums, long[] sums) {
-        for (int row = 0; row < rowCount; row++) {
-            long sum = runSums[runsByRow[row]] + (entering[enteringRows[row]] - subtrahends[row]);
-            runSums[runsByRow[row]] = sum;
-            sums[row] = sum;
+            long sum = runSums[run];
+            for (int row = starts[run], end = starts[run + 1]; row < end; row++) {
+                sum += digits[rows[row]] - leaving[row];
+                sums[row] = sum;
+            }
+            runSums[run] = sum;
         }
     }
 }

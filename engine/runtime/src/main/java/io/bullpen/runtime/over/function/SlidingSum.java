@@ -18,9 +18,9 @@ import io.bullpen.runtime.over.history.FrameCursor;
 import io.bullpen.runtime.over.history.RowHistory;
 import io.bullpen.runtime.over.history.RowsCursor;
 import io.bullpen.runtime.over.history.SlotTable;
+import io.bullpen.runtime.over.sum.DigitCache;
 import io.bullpen.runtime.over.sum.SumDigits;
 import io.bullpen.runtime.over.sum.SumFormat;
-import io.bullpen.runtime.over.sum.TileDigits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -40,7 +40,11 @@ public final class SlidingSum extends FrameFunction {
     private final int column;
     private final Supplier<ValueArray> values;
     private final Supplier<@Nullable ValueArray> tileValues;
-    private final TileDigits tileDigits;
+    /** The digits of all rows of the tile. Those that the format cannot hold are arbitrary, and are not selected. */
+    private final DigitCache tileDigits;
+
+    private final DigitCache selectedDigits;
+    private final DigitCache prefixSums;
     private final Supplier<SumDigits> sumBuffer;
     private final BufferPool.Borrower scratchBorrower;
     private final Supplier<Scratch> scratchBuffer;
@@ -53,7 +57,7 @@ public final class SlidingSum extends FrameFunction {
 
     private static final class Scratch {
         final SumDigits digits = new SumDigits();
-        final SumDigits enteringDigits = new SumDigits();
+
         final SumDigits runSums = new SumDigits();
         final ValueArray values = new ValueArray();
     }
@@ -69,7 +73,10 @@ public final class SlidingSum extends FrameFunction {
         values = rows.bindValues(argument);
         tileValues = rows.bindTileValues(argument);
         BatchScope scope = rows.getTile().getScope();
-        tileDigits = scope.share(List.of(TileDigits.class, argument), () -> new TileDigits(scope));
+        tileDigits = scope.share(List.of(DigitCache.class, argument), () -> new DigitCache(scope, scope.getBorrower()));
+        selectedDigits = new DigitCache(scope, rows.getBorrower());
+        prefixSums =
+                scope.share(List.of(DigitCache.class, argument, rows), () -> new DigitCache(scope, rows.getBorrower()));
         sumBuffer = rows.getBorrower().bindBuffer(SumDigits.class, SumDigits::new);
         scratchBorrower = rows.createScratchBorrower();
         scratchBuffer = scratchBorrower.bindBuffer(Scratch.class, Scratch::new);
@@ -149,27 +156,46 @@ public final class SlidingSum extends FrameFunction {
         int rowCount = selection.getRowCount();
         Scratch scratch = scratchBuffer.get();
         loadPreviousSums(current, selection.getRunCount(), scratch);
-        ValueArray allValues = tileValues.get();
-        SumDigits entering = allValues == null ? scratch.enteringDigits : tileDigits.splitValues(allValues, format);
-        int[] enteringRows = allValues == null ? RowMask.listAllRows() : selection.getTileRows();
-        if (allValues == null) {
-            format.splitValues(values.get(), rowCount, entering);
-        }
         int[] leavingIndexes = cursor.readStoredValues(column, scratch.values);
         int leavingCount = leavingIndexes[cursor instanceof RowsCursor ? selection.getRunCount() : rowCount - 1];
         format.splitValues(scratch.values, leavingCount, scratch.digits);
+        ValueArray allValues = tileValues.get();
+        int[] enteringRows = allValues == null ? RowMask.listAllRows() : selection.getTileRows();
+        SumDigits entering = allValues == null
+                ? selectedDigits.computeIfAbsent(format, digits -> format.splitValues(values.get(), rowCount, digits))
+                : tileDigits.computeIfAbsent(
+                        format,
+                        digits -> format.splitValues(allValues, rows.getTile().getRowCount(), digits));
         for (int digit = 0; digit < format.getDigitCount(); digit++) {
-            var changes = new FrameChanges(
-                    entering.getLane(digit), enteringRows, scratch.digits.getLane(digit), leavingIndexes);
+            long[] leaving = scratch.digits.getLane(digit);
+            long[] runSums = scratch.runSums.getLane(digit);
             long[] sums = sumBuffer.get().reserveLane(digit, rowCount);
-            if (cursor instanceof RowsCursor) {
-                changes.sumRowsFrames(selection, cursor.getMaxSize(), scratch.runSums.getLane(digit), sums);
+            if (!(cursor instanceof RowsCursor)) {
+                FrameChanges.addLeavingValues(leaving, leavingIndexes, rowCount, sums);
+                FrameChanges.sumRows(selection, entering.getLane(digit), enteringRows, sums, runSums, sums);
+            } else if (selection.hasLongRuns()) {
+                long[] prefixes =
+                        computePrefixSums(format, entering, enteringRows).getLane(digit);
+                FrameChanges.sumLongRuns(
+                        selection, cursor.getMaxSize(), prefixes, leaving, leavingIndexes, runSums, sums);
             } else {
-                changes.sumRangeFrames(selection, scratch.runSums.getLane(digit), sums);
+                FrameChanges.copyTileRows(
+                        selection, cursor.getMaxSize(), entering.getLane(digit), enteringRows, leaving);
+                FrameChanges.sumRows(selection, entering.getLane(digit), enteringRows, leaving, runSums, sums);
             }
         }
         current.storeSums(cursor.getSlotRecords(), selection.getRunCount(), scratch.runSums);
         scratchBorrower.returnBuffers();
+    }
+
+    private SumDigits computePrefixSums(SumFormat format, SumDigits entering, int[] enteringRows) {
+        int rowCount = rows.readSelection().getRowCount();
+        return prefixSums.computeIfAbsent(format, target -> {
+            for (int digit = 0; digit < format.getDigitCount(); digit++) {
+                FrameChanges.computePrefixSums(
+                        entering.getLane(digit), enteringRows, rowCount, target.reserveLane(digit, rowCount));
+            }
+        });
     }
 
     /** Loads the sum of the frame before each run, and computes those that are unknown. */

@@ -91,7 +91,7 @@ public final class ExtremeDeques implements KeyedStructure {
     /** Returns the records of the first {@code count} of {@code keyIds} in the cache, in an array that the next call reuses. */
     public long[] readDeques(int[] keyIds, int count) {
         addresses = LongArrays.grow(addresses, count, 0);
-        records.readRecordsForUpdate(keyIds, count, addresses);
+        records.readRecords(keyIds, count, addresses);
         prefetchDeques(count);
         return addresses;
     }

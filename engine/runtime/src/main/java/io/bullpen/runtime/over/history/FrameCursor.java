@@ -91,7 +91,11 @@ public abstract class FrameCursor {
         /** The rows of the chunk that are in the lane, and have not left. */
         long[] remainingBits = {};
 
+        /** For a RANGE frame, the time of each leaving row. For each row, the start of its frame, and the rows that have left by then. */
         long[] times = {};
+
+        long[] frameStarts = {};
+        long[] leftCounts = {};
 
         /** Has two elements per run, which are to be loaded in one short loop. */
         long[] addresses = {};

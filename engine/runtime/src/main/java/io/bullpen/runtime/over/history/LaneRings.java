@@ -31,7 +31,7 @@ public final class LaneRings {
     private final FrameRows rows;
     private final Supplier<RingRuns> runBuffer;
     private final BufferPool.Borrower scratchBorrower;
-    private final Supplier<StoredRows> storedBuffer;
+    private final Supplier<AddressList> addressBuffer;
     private long loadedTileNumber;
 
     /** The runs that have rings, with the record and the lane word of each before the tile. */
@@ -42,7 +42,7 @@ public final class LaneRings {
         long[] laneWords = {};
     }
 
-    private static final class StoredRows {
+    private static final class AddressList {
         long[] elements = {};
     }
 
@@ -53,7 +53,7 @@ public final class LaneRings {
         records = history.getTileRecords();
         runBuffer = rows.getBorrower().bindBuffer(RingRuns.class, RingRuns::new);
         scratchBorrower = rows.createScratchBorrower();
-        storedBuffer = scratchBorrower.bindBuffer(StoredRows.class, StoredRows::new);
+        addressBuffer = scratchBorrower.bindBuffer(AddressList.class, AddressList::new);
     }
 
     /** Appends the rows, which must be all of the lane. */
@@ -62,10 +62,9 @@ public final class LaneRings {
             return;
         }
         RowSelection selection = rows.readSelection();
-        StoredRows stored = storedBuffer.get();
-        stored.elements = LongArrays.grow(stored.elements, selection.getRowCount() + SPARE_ELEMENTS, 0);
-        int count = advanceRings(selection.getStarts(), loadRuns(), stored.elements);
-        storeRows(stored.elements, count, selection.getTileRows(), records.getPackedRows());
+        long[] stored = reserveAddresses();
+        int count = advanceRings(selection.getStarts(), loadRuns(), stored);
+        storeRows(stored, count, selection.getTileRows(), records.getPackedRows());
         scratchBorrower.returnBuffers();
     }
 
@@ -109,6 +108,8 @@ public final class LaneRings {
         LongVector steps = indexes.mul(rowSize);
         LongVector ringSizes = LongVector.broadcast(LONGS, ringBytes);
         LongVector nullRows = LongVector.broadcast(LONGS, history.getFormats().getNullRow());
+        long[] lines = reserveAddresses();
+        int lineCount = 0;
         for (int index = 0, runCount = ringRuns.count; index < runCount; index++) {
             int run = runs[index];
             int count = Math.min(starts[run + 1] - starts[run], distance);
@@ -119,9 +120,19 @@ public final class LaneRings {
                 LongVector offsets = steps.add(offset + row * rowSize);
                 LongVector wrapped = offsets.blend(offsets.add(ringSizes), offsets.lt(0));
                 nullRows.blend(wrapped.add(ring), indexes.lt(count - row)).intoArray(references, listStarts[run] + row);
+                int lastOffset = offset + (Math.min(row + LONGS.length(), count) - 1) * rowSize;
+                lines[lineCount++] = (ring & RowFormats.ADDRESS_MASK) + lastOffset + ((lastOffset >> 31) & ringBytes);
                 row += LONGS.length();
             } while (row < count);
         }
+        Memory.prefetch(lines, lineCount, 0);
+        scratchBorrower.returnBuffers();
+    }
+
+    private long[] reserveAddresses() {
+        AddressList list = addressBuffer.get();
+        list.elements = LongArrays.grow(list.elements, rows.readSelection().getRowCount() + SPARE_ELEMENTS, 0);
+        return list.elements;
     }
 
     private long getRecord(int run) {

@@ -1,5 +1,7 @@
 package io.bullpen.runtime.over.history;
 
+import static io.bullpen.runtime.MaskKernels.LONGS;
+
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.physical.PhysicalOperator;
@@ -10,12 +12,14 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.Supplier;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
 
 /** A RANGE frame, without the peers that follow each row. Any number of rows can leave it at one row. */
 public final class RangeCursor extends FrameCursor {
-    /** The number of leaving times with which {@link #mergeTimes} compares each row. */
-    private static final int LOOKAHEAD_COUNT = 4;
+    /** The number of leaving times with which {@link #mergeTimes} compares each vector of rows, before it tests for more. */
+    private static final int LOOKAHEAD_COUNT = LONGS.length() * 3 / 2;
 
     private final long precedingNanos;
 
@@ -98,6 +102,7 @@ public final class RangeCursor extends FrameCursor {
         for (int index = 0; index < frames.resetRuns.size(); index++) {
             Memory.putLong(frames.slotRecords[frames.resetRuns.getInt(index)] + timeOffset, Long.MIN_VALUE);
         }
+        computeFrameStarts(rowTimes, rowCount, walk);
         int count = listSlidingRuns(selection, frames, walk, rowTimes);
         loadFirstChunks(walk, count);
         int[] starts = selection.getStarts();
@@ -110,7 +115,7 @@ public final class RangeCursor extends FrameCursor {
                 ends[row] = leavingCount;
             }
             row = starts[run + 1];
-            leavingCount = slideRun(frames, walk, index, rowTimes, starts[run], row, leavingCount);
+            leavingCount = slideRun(frames, walk, index, starts[run], row, leavingCount);
         }
         Arrays.fill(ends, row, rowCount, leavingCount);
     }
@@ -133,14 +138,14 @@ public final class RangeCursor extends FrameCursor {
             walk.runs[count] = run;
             walk.tileRuns[count] = selection.getTileRuns()[run];
             walk.chunkPositions[count] = getStart(slot);
-            count += findsFirstRows ? 1 : getLessBit(firstNanos, findFrameStart(rowTimes[starts[run + 1] - 1]));
+            count += findsFirstRows ? 1 : getLessBit(firstNanos, walk.frameStarts[starts[run + 1] - 1]);
         }
         return count;
     }
 
     /** Appends the leaving rows of a run from the index {@code first}, and returns their end. */
-    private int slideRun(Frames frames, Walk walk, int index, long[] rowTimes, int start, int end, int first) {
-        int leavingEnd = listLeavingRows(frames, walk, index, findFrameStart(rowTimes[end - 1]), first);
+    private int slideRun(Frames frames, Walk walk, int index, int start, int end, int first) {
+        int leavingEnd = listLeavingRows(frames, walk, index, walk.frameStarts[end - 1], first);
         long record = frames.slotRecords[walk.runs[index]];
         int position = walk.chunkPositions[index] + Long.numberOfTrailingZeros(walk.remainingBits[index]);
         Memory.putLong(
@@ -148,7 +153,13 @@ public final class RangeCursor extends FrameCursor {
                 toSlot(getSize(Memory.getLong(record + slotOffset)) - (leavingEnd - first), position));
         Memory.putLong(record + timeOffset, walk.times[leavingEnd]);
         if (end - start > 1) {
-            mergeTimes(rowTimes, start, end - 1, walk.times, first, leavingEnd, frames.leavingEnds);
+            Arrays.fill(walk.times, leavingEnd, leavingEnd + LOOKAHEAD_COUNT + 1, Long.MAX_VALUE);
+            long[] leftCounts = walk.leftCounts;
+            mergeTimes(walk.frameStarts, start, end - 1, walk.times, first, leftCounts);
+            int[] leavingEnds = frames.leavingEnds;
+            for (int row = start; row < end - 1; row++) {
+                leavingEnds[row] = (int) leftCounts[row];
+            }
         }
         frames.leavingEnds[end - 1] = leavingEnd;
         for (int row = start; findsFirstRows && row < end; row++) {
@@ -166,7 +177,7 @@ public final class RangeCursor extends FrameCursor {
             if (bits == 0) {
                 bits = enterNextChunk(walk, index);
             }
-            int capacity = count + ChunkLog.CHUNK_ROWS + LOOKAHEAD_COUNT;
+            int capacity = count + ChunkLog.CHUNK_ROWS + LOOKAHEAD_COUNT + 1;
             if (capacity > Math.min(frames.leavingRows.length, walk.times.length)) {
                 frames.leavingRows = LongArrays.grow(frames.leavingRows, capacity);
                 walk.times = LongArrays.grow(walk.times, frames.leavingRows.length);
@@ -190,30 +201,48 @@ public final class RangeCursor extends FrameCursor {
         }
     }
 
-    /** A row waits for one group of independent loads, and rarely for a branch, although rows enter and leave at random. */
-    private void mergeTimes(
-            long[] rowTimes, int start, int end, long[] leavingTimes, int first, int leavingEnd, int[] leavingEnds) {
-        Arrays.fill(leavingTimes, leavingEnd, leavingEnd + LOOKAHEAD_COUNT, Long.MAX_VALUE);
-        int count = first;
-        for (int row = start; row < end; row++) {
-            long startNanos = findFrameStart(rowTimes[row]);
-            while (leavingTimes[count + LOOKAHEAD_COUNT - 1] < startNanos) {
-                count += LOOKAHEAD_COUNT;
-            }
-            count += getLessBit(leavingTimes[count], startNanos)
-                    + getLessBit(leavingTimes[count + 1], startNanos)
-                    + getLessBit(leavingTimes[count + 2], startNanos);
-            leavingEnds[row] = count;
+    /** Counts the leaving rows before the frame of each row of a run, for a vector of rows at a time, and so rarely waits for a branch. */
+    private static void mergeTimes(
+            long[] frameStarts, int start, int end, long[] leavingTimes, int first, long[] counts) {
+        LongVector ones = LongVector.broadcast(LONGS, 1);
+        int index = first;
+        for (int row = start; row < end; row += LONGS.length()) {
+            LongVector startTimes = LongVector.fromArray(LONGS, frameStarts, row);
+            long lastStart = frameStarts[Math.min(row + LONGS.length(), end) - 1];
+            LongVector leftCounts = LongVector.broadcast(LONGS, index);
+            do {
+                for (int i = 0; i < LOOKAHEAD_COUNT; i++) {
+                    leftCounts = leftCounts.add(ones, startTimes.compare(VectorOperators.GT, leavingTimes[index + i]));
+                }
+                index += LOOKAHEAD_COUNT;
+            } while (leavingTimes[index] < lastStart);
+            leftCounts.intoArray(counts, row);
+            index = (int) counts[Math.min(row + LONGS.length(), end) - 1];
+        }
+    }
+
+    /** Writes the time at which the frame of each row starts to {@code walk.frameStarts}. */
+    private void computeFrameStarts(long[] rowTimes, int rowCount, Walk walk) {
+        walk.frameStarts = LongArrays.grow(walk.frameStarts, rowCount + LONGS.length(), 0);
+        walk.leftCounts = LongArrays.grow(walk.leftCounts, rowCount + LONGS.length(), 0);
+        long[] frameStarts = walk.frameStarts;
+        for (int row = 0; windows != null && row < rowCount; row++) {
+            frameStarts[row] = windows.findResultStartNanos(rowTimes[row]);
+        }
+        long[] frameTimes = windows == null ? rowTimes : frameStarts;
+        LongVector ranges = LongVector.broadcast(LONGS, precedingNanos);
+        LongVector leastTimes = ranges.add(Long.MIN_VALUE);
+        for (int row = 0; row < rowCount; row += LONGS.length()) {
+            LongVector.fromArray(LONGS, frameTimes, row)
+                    .max(leastTimes)
+                    .sub(ranges)
+                    .intoArray(frameStarts, row);
         }
     }
 
     private static int getLessBit(long left, long right) {
         long difference = left - right;
         return (int) ((difference ^ ((left ^ right) & (difference ^ left))) >>> 63);
-    }
-
-    private long findFrameStart(long timeNanos) {
-        return Retention.subtractRange(toFrameTime(timeNanos), precedingNanos);
     }
 
     private long toFrameTime(long timeNanos) {

@@ -3,16 +3,11 @@ package io.bullpen.runtime.over.sum;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.Estimates;
-import java.util.stream.IntStream;
 
 /** The number of values in a sum, which is in the lowest {@code countBits} bits of its digit 0. */
 final class Counts {
     /** Covers 16 rounding errors. */
     private static final double RELATIVE_ERROR = 0x1p-49;
-    /** Multiplying by an element costs a fifth of a division. */
-    private static final double[] RECIPROCALS = IntStream.range(0, 1 << 12)
-            .mapToDouble(count -> count == 0 ? Double.NaN : 1.0 / count)
-            .toArray();
 
     private Counts() {}
 
@@ -20,17 +15,7 @@ final class Counts {
         return (int) lowerDigit & ((1 << countBits) - 1);
     }
 
-    /** Returns 1 / {@code count}, or NaN if it is 0. */
-    static double getReciprocal(int count) {
-        return count < RECIPROCALS.length ? RECIPROCALS[count] : 1.0 / count;
-    }
-
-    /** Returns the factor that turns a sum of {@code count} values into AVG or SUM. It is NaN if the result is NULL. */
-    static double getResultFactor(int count, boolean average) {
-        return average ? getReciprocal(count) : RECIPROCALS[-count >>> 31];
-    }
-
-    /** Returns the estimates of results of {@code type} whose {@code values} were computed with {@link #getResultFactor}. */
+    /** Returns the estimates of results of {@code type} whose {@code values} were computed by {@link Quotients}. */
     static Estimates describeEstimates(double[] values, SqlType type, boolean average) {
         return new Estimates(values, RELATIVE_ERROR, average ? Math.pow(10, -type.scale()) : 0);
     }

@@ -1,8 +1,13 @@
 package io.bullpen.runtime.over.sum;
 
+import static io.bullpen.runtime.MaskKernels.LONGS;
+
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.runtime.over.block.ValueBounds;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +25,6 @@ record DoubleFormat(int countBits, int upperExponent, int lowerExponent, boolean
     private static final int MAX_EXPONENT = 900;
     /** The format changes, and sums are computed again, only when values have grown by this many bits. */
     private static final int EXPONENT_STEP = 4;
-    /** Adding this to a number below 2^51 rounds it to an integer, by which the word of the sum exceeds that of this one. */
-    static final double ROUNDING_BIAS = 0x1.8p52;
 
     private static final int MAX_PART_BITS = 50;
 
@@ -44,37 +47,40 @@ record DoubleFormat(int countBits, int upperExponent, int lowerExponent, boolean
 
     @Override
     public void splitValues(ValueArray values, int count, SumDigits target) {
-        double upperBias = Math.scalb(ROUNDING_BIAS, upperExponent);
-        double lowerBias = Math.scalb(ROUNDING_BIAS, lowerExponent);
-        long upperBiasWord = Double.doubleToRawLongBits(upperBias);
-        long lowerBiasWord = Double.doubleToRawLongBits(lowerBias);
+        LongVector upperBiasWords =
+                LongVector.broadcast(LONGS, Double.doubleToRawLongBits(Math.scalb(Quotients.BIAS, upperExponent)));
+        LongVector lowerBiasWords =
+                LongVector.broadcast(LONGS, Double.doubleToRawLongBits(Math.scalb(Quotients.BIAS, lowerExponent)));
+        DoubleVector upperBiases = upperBiasWords.viewAsFloatingLanes();
+        DoubleVector lowerBiases = lowerBiasWords.viewAsFloatingLanes();
+        int shift = countBits;
         long[] words = values.getWords();
         long[] lower = target.reserveLane(0, count);
         long[] upper = target.reserveLane(1, count);
-        for (int i = 0; i < count; i++) {
+        for (int i = 0; i < count; i += LONGS.length()) {
             // The word of a NULL is that of -0.0.
-            long word = words[i];
-            double value = Double.longBitsToDouble(word);
-            double biased = value + upperBias;
-            double remainder = value - (biased - upperBias);
-            upper[i] = Double.doubleToRawLongBits(biased) - upperBiasWord;
-            lower[i] = ((Double.doubleToRawLongBits(remainder + lowerBias) - lowerBiasWord) << countBits)
-                    | (ValueArray.getNullBit(word) ^ 1);
+            LongVector loaded = LongVector.fromArray(LONGS, words, i);
+            DoubleVector biased = loaded.viewAsFloatingLanes().add(upperBiases);
+            DoubleVector remainders = loaded.viewAsFloatingLanes().sub(biased.sub(upperBiases));
+            biased.viewAsIntegralLanes().sub(upperBiasWords).intoArray(upper, i);
+            remainders
+                    .add(lowerBiases)
+                    .viewAsIntegralLanes()
+                    .sub(lowerBiasWords)
+                    .lanewise(VectorOperators.LSHL, shift)
+                    .or(loaded.and(loaded.neg()).not().lanewise(VectorOperators.LSHR, 63))
+                    .intoArray(lower, i);
         }
     }
 
     @Override
     public void writeResults(SumDigits sums, int count, Vector target) {
+        Quotients.padDigits(sums.getLane(0), count);
+        target.ensureCapacity(Quotients.padCount(count));
         double upperUnit = Math.scalb(1.0, upperExponent);
         double lowerUnit = Math.scalb(1.0, lowerExponent);
-        long[] lower = sums.getLane(0);
-        long[] upper = sums.getLane(1);
-        long[] words = target.getWords();
-        for (int row = 0; row < count; row++) {
-            double sum = (double) upper[row] * upperUnit + (double) (lower[row] >> countBits) * lowerUnit;
-
-            words[row] = Double.doubleToRawLongBits(average ? sum / Counts.getCount(lower[row], countBits) : sum);
+        if (Quotients.joinDoubles(sums, countBits, upperUnit, lowerUnit, average, count, target.getWords())) {
+            Counts.markEmptySums(sums.getLane(0), countBits, count, target);
         }
-        Counts.markEmptySums(lower, countBits, count, target);
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.over.sum;
 
+import io.bullpen.runtime.MaskKernels;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /** The digits of numbers in a {@link SumFormat}, as one array, or <em>lane</em>, per digit. */
@@ -11,9 +12,9 @@ public final class SumDigits {
         return lanes[index];
     }
 
-    /** Returns a lane with unspecified contents and more than {@code count} elements. */
+    /** Returns a lane with unspecified contents and room for a whole vector from the index {@code count}. */
     public long[] reserveLane(int index, int count) {
-        lanes[index] = LongArrays.grow(lanes[index], count + 1, 0);
+        lanes[index] = LongArrays.grow(lanes[index], count + MaskKernels.LONGS.length(), 0);
         return lanes[index];
     }
 

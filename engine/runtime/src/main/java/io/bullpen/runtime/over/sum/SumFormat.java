@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public sealed interface SumFormat permits CountFormat, WordFormat, WideFormat, DoubleFormat {
-    /** Short frames count in this many bits if that takes no further digit, so that they share their {@link TileDigits}. */
+    /** Short frames count in this many bits if that takes no further digit, so that they share their digits in a {@link DigitCache}. */
     int COMMON_COUNT_BITS = 9;
     /** Returns the cheapest format for {@code maxFrameSize} values within {@code bounds}, or null if none can hold them. */
     static @Nullable SumFormat chooseFormat(

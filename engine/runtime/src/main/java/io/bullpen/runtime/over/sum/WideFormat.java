@@ -5,7 +5,6 @@ import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.functions.aggregate.AggregateResults;
 import io.bullpen.runtime.Estimates;
-import io.bullpen.runtime.expression.MagnitudeBounds;
 import io.bullpen.runtime.over.block.EstimateBuffer;
 import io.bullpen.runtime.over.block.ValueArray;
 import org.jspecify.annotations.Nullable;
@@ -72,22 +71,14 @@ record WideFormat(int countBits, int scale, boolean average) implements SumForma
     @Override
     public @Nullable Estimates estimateResults(SumDigits sums, int count, SqlType type, EstimateBuffer buffer) {
         int lowerBits = SumFormat.countLowerBits(countBits);
-        double radix = Math.scalb(1.0, lowerBits);
-        long[] lower = sums.getLane(0);
-        long[] upper = sums.getLane(1);
-        double sumBound = (MagnitudeBounds.computeIntegerBound(upper, count) + Math.scalb(1.0, countBits)) * radix;
+        Quotients.padDigits(sums.getLane(1), count);
+        double[] values = buffer.reserveValues(Quotients.padCount(count));
+        long upperBits = Quotients.estimateWideWords(
+                sums, countBits, lowerBits, Math.pow(10, -scale), average ? Integer.MAX_VALUE : 1, count, values);
+        double sumBound = Math.scalb((double) upperBits + 1 + Math.scalb(1.0, countBits), lowerBits);
         if (2 * sumBound
                 >= (type.kind() == TypeKind.DECIMAL ? Math.pow(10, type.precision() - type.scale() + scale) : 0x1p63)) {
             return null;
-        }
-        double unit = Math.pow(10, -scale);
-        double[] values = buffer.reserveValues(count);
-        for (int row = 0; row < count; row++) {
-            // Rounding the carry keeps the two terms from cancelling each other.
-            long lowerSum = lower[row] >> countBits;
-            long carry = (lowerSum + (1L << (lowerBits - 1))) >> lowerBits;
-            double sum = (double) (upper[row] + carry) * radix + (double) (lowerSum - (carry << lowerBits));
-            values[row] = sum * unit * Counts.getResultFactor(Counts.getCount(lower[row], countBits), average);
         }
         return Counts.describeEstimates(values, type, average);
     }

@@ -4,7 +4,6 @@ import io.bullpen.data.Decimals;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.Estimates;
-import io.bullpen.runtime.expression.MagnitudeBounds;
 import io.bullpen.runtime.over.block.EstimateBuffer;
 import io.bullpen.runtime.over.block.ValueArray;
 
@@ -44,27 +43,20 @@ record WordFormat(int countBits, int scale, boolean average) implements SumForma
         long[] digits = sums.getLane(0);
         if (average) {
             writeAverages(digits, count, target);
-        } else {
-            long[] words = target.getWords();
-            for (int row = 0; row < count; row++) {
-                words[row] = digits[row] >> countBits;
-            }
+            return;
+        }
+        long[] words = target.getWords();
+        for (int row = 0; row < count; row++) {
+            words[row] = digits[row] >> countBits;
         }
         Counts.markEmptySums(digits, countBits, count, target);
     }
 
     @Override
     public Estimates estimateResults(SumDigits sums, int count, SqlType type, EstimateBuffer buffer) {
-        long[] digits = sums.getLane(0);
-        double unit = Math.pow(10, -scale);
-        double[] values = buffer.reserveValues(count);
-        long countMask = (1L << countBits) - 1;
-        long maxDivisor = average ? countMask : 1;
-        for (int row = 0; row < count; row++) {
-            // A sum without values is 0 / 0.
-            values[row] =
-                    (double) (digits[row] >> countBits) * unit / (double) Math.min(digits[row] & countMask, maxDivisor);
-        }
+        double[] values = buffer.reserveValues(Quotients.padCount(count));
+        Quotients.estimateWords(
+                sums.getLane(0), countBits, Math.pow(10, -scale), average ? Integer.MAX_VALUE : 1, count, values);
         return Counts.describeEstimates(values, type, average);
     }
 
@@ -75,24 +67,18 @@ record WordFormat(int countBits, int scale, boolean average) implements SumForma
 
     private void writeAverages(long[] digits, int count, Vector target) {
         double multiplier = (double) Decimals.getPowerOfTen(target.getType().scale() - scale);
-        double sumBound = Math.scalb(MagnitudeBounds.computeIntegerBound(digits, count), -countBits) + 1;
-        if (sumBound * multiplier < MAX_DIVIDEND) {
-            divideAsDoubles(digits, multiplier * TIE_FACTOR, count, target.getWords());
-            return;
+        Quotients.padDigits(digits, count);
+        target.ensureCapacity(Quotients.padCount(count));
+        long bits = Quotients.roundAverages(digits, countBits, multiplier * TIE_FACTOR, count, target.getWords());
+        if ((Math.scalb((double) (bits & Long.MAX_VALUE) + 1, -countBits) + 1) * multiplier >= MAX_DIVIDEND) {
+            target.reset(count);
+            for (int row = 0; row < count; row++) {
+                int divisor = Math.max(Counts.getCount(digits[row], countBits), 1);
+                Decimals.divide(digits[row] >> 63, digits[row] >> countBits, scale, 0, divisor, 0, target, row);
+            }
         }
-        for (int row = 0; row < count; row++) {
-            int divisor = Math.max(Counts.getCount(digits[row], countBits), 1);
-            Decimals.divide(digits[row] >> 63, digits[row] >> countBits, scale, 0, divisor, 0, target, row);
-        }
-    }
-
-    /** Rounds half up. The quotient of a sum without values is unspecified. */
-    private void divideAsDoubles(long[] digits, double multiplier, int count, long[] quotients) {
-        long countMask = (1L << countBits) - 1;
-        for (int row = 0; row < count; row++) {
-            double quotient = (double) (digits[row] >> countBits) * multiplier / (double) (digits[row] & countMask);
-            quotients[row] = Double.doubleToRawLongBits(quotient + DoubleFormat.ROUNDING_BIAS)
-                    - Double.doubleToRawLongBits(DoubleFormat.ROUNDING_BIAS);
+        if (bits < 0) {
+            Counts.markEmptySums(digits, countBits, count, target);
         }
     }
 }
