@@ -42,6 +42,17 @@ class PlannerTest {
     }
 
     @Test
+    void queriesWithConsecutiveNamesHaveDistantWriters() throws IOException {
+        List<StandingQuery> queries = new TestCatalog("").createQueries(TestCatalog.readWorkload("standard"), 0);
+        int shardsPerWorker = 8;
+
+        assertThat(queries)
+                .filteredOn(query -> query.name().startsWith("bars_00"))
+                .extracting(query -> query.getWriterShard(0, 4 * shardsPerWorker) / shardsPerWorker)
+                .containsOnly(0, 1, 2, 3);
+    }
+
+    @Test
     void planWithoutQueriesOnlyScans() throws IOException {
         assertThat(new TestCatalog("").buildPlan(List.of()).nodes())
                 .extracting(PhysicalNode::operator)

@@ -261,9 +261,10 @@ public final class PositionLog {
         ShardMap shards = generation.createShardMap();
         OutputPositions outputs = OutputPositions.collectPositions(
                 queries.stream().map(QueryEntry::query).toList(), (query, output) -> {
-                    int task = shards.getShardCount() == 0
-                            ? 0
-                            : shards.getTask(query.getWriterShard(output, shards.getShardCount()));
+                    int writer = inherited.positionTopicId() == null
+                            ? query.getFormat3WriterShard(output, shards.getShardCount())
+                            : query.getWriterShard(output, shards.getShardCount());
+                    int task = shards.getShardCount() == 0 ? 0 : shards.getTask(writer);
                     // A writer that failed during its replay is behind the position that it inherited.
                     Position position = Position.max(
                             inheritedPositions.getPosition(query.id(), output),

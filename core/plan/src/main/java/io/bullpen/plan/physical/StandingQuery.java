@@ -7,6 +7,7 @@ import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.SourcePartitioning;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,9 @@ public record StandingQuery(
      * sixfold, so the record fits the 8 MiB of a result topic.
      */
     public static final int MAX_RESULT_STRING_BYTES = 1 << 20;
+
+    /** Spreads consecutive integers evenly over the high bits. */
+    private static final int GOLDEN_RATIO_MULTIPLIER = 0x9E3779B9;
 
     public StandingQuery withStrategy(Strategy newStrategy) {
         return copyWith(copy -> copy.strategy = newStrategy);
@@ -128,6 +132,18 @@ public record StandingQuery(
      * A partitioned source keeps a writer among the owners of the output's key groups, so that no row changes shard.
      */
     public int getWriterShard(int output, int shardCount) {
+        // Similar queries have numbered names, whose hash codes are consecutive, and consecutive shards share a worker.
+        long fraction = Integer.toUnsignedLong(name.hashCode() * GOLDEN_RATIO_MULTIPLIER);
+        return rotateWriterShard(output, shardCount, limit -> (int) (fraction * limit >>> Integer.SIZE));
+    }
+
+    /** Is {@link #getWriterShard} in a generation of formats 1 to 3. */
+    public int getFormat3WriterShard(int output, int shardCount) {
+        return rotateWriterShard(output, shardCount, limit -> Math.floorMod(name.hashCode(), limit));
+    }
+
+    /** {@code rotation} returns a number below its argument. */
+    private int rotateWriterShard(int output, int shardCount, IntUnaryOperator rotation) {
         if (shardCount <= 1) {
             return 0;
         }
@@ -135,7 +151,7 @@ public record StandingQuery(
         SourcePartitioning partitioning =
                 inheritedRouting == null ? plan.findStream().partitioning() : inheritedRouting.partitioning();
         int rotationLimit = partitioning == null ? shardCount : Math.max(1, shardCount / partitionCount);
-        return (firstShard + Math.floorMod(name.hashCode(), rotationLimit)) % shardCount;
+        return (firstShard + rotation.applyAsInt(rotationLimit)) % shardCount;
     }
 
     private StandingQuery copyWith(Consumer<Copy> change) {
