@@ -10,6 +10,7 @@ import io.bullpen.kafka.batch.BatchEncoder;
 import io.bullpen.kafka.batch.BatchSet;
 import io.bullpen.kafka.batch.ProducerIdentity;
 import io.bullpen.kafka.client.BrokerSession;
+import io.bullpen.kafka.client.MonotonicTime;
 import io.bullpen.kafka.producer.BatchSender;
 import io.bullpen.kafka.producer.CommitFence;
 import io.bullpen.kafka.producer.TransactionCoordinatorClient;
@@ -22,9 +23,13 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes each commit as one Kafka transaction. */
 final class KafkaLogWriter extends BatchProducer implements LogWriter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(KafkaLogWriter.class);
+
     private final TransactionCoordinatorClient coordinator;
     private final CommitFence fence;
     private final String commitAction;
@@ -160,7 +165,9 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
             lastPartitions = Set.copyOf(openPartitions);
             openPartitions.clear();
             knownDisconnectCount = session.getDisconnectCount();
+            long startMillis = MonotonicTime.INSTANCE.hiResClockMs();
             endTransaction();
+            LOGGER.debug("writer={} decision_ms={}", producer.transactionalId(), MonotonicTime.INSTANCE.hiResClockMs() - startMillis);
         }
         return offsets;
     }
@@ -171,6 +178,7 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
             return Map.of();
         }
         session.getClient().awaitWriteQuota();
+        long startMillis = MonotonicTime.INSTANCE.hiResClockMs();
         if (sender == null) {
             producer = coordinator.adaptTimeout(producer, hasSeveralParts);
             if (addsPartitions()) {
@@ -181,7 +189,20 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
             coordinator.addPartitions(producer, partitions);
         }
         openPartitions.addAll(partitions);
-        return sender.sendBatches(batches.join().getBatches());
+        long addedMillis = MonotonicTime.INSTANCE.hiResClockMs();
+        BatchSet encoded = batches.join();
+        long encodedMillis = MonotonicTime.INSTANCE.hiResClockMs();
+        long byteCount = encoded.countBytes();
+        Map<LogPartition, OffsetRange> offsets = sender.sendBatches(encoded.getBatches());
+        LOGGER.debug(
+                "writer={} partitions={} bytes={} addition_ms={} encoding_ms={} append_ms={}",
+                producer.transactionalId(),
+                partitions.size(),
+                byteCount,
+                addedMillis - startMillis,
+                encodedMillis - addedMillis,
+                MonotonicTime.INSTANCE.hiResClockMs() - encodedMillis);
+        return offsets;
     }
 
     private boolean addsPartitions() {

@@ -28,6 +28,13 @@ public final class BatchSet implements AutoCloseable {
         return batches;
     }
 
+    public long countBytes() {
+        return batches.values().stream()
+                .flatMap(Deque::stream)
+                .mapToLong(batch -> batch.buffer().limit())
+                .sum();
+    }
+
     /** Returns a buffer with at least {@code byteCount} remaining, until {@link #returnBuffer}. Any thread may call it. */
     synchronized ByteBuffer borrowBuffer(int byteCount) {
         for (int index = 0; index < idlePages.size(); index++) {

@@ -9,10 +9,12 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** A request to one broker and, after {@link BrokerClient#executeCalls}, its outcome. */
 public final class BrokerCall {
     private static final Logger LOG = LoggerFactory.getLogger(BrokerCall.class);
+    private static final int MIN_LOGGED_LATENCY_MILLIS = 150;
 
     private final Node broker;
     private final AbstractRequest.Builder<?> request;
@@ -75,12 +77,10 @@ public final class BrokerCall {
     void onResponse(ClientResponse outcome, boolean canWaitLonger) {
         if (outcome.hasResponse()) {
             response = outcome.responseBody();
-            if (outcome.requestLatencyMs() > BrokerClient.PROBE_DELAY_MILLIS) {
-                LOG.info(
-                        "The Kafka broker at {} answered {} after {} ms",
-                        getAddress(),
-                        request.apiKey(),
-                        outcome.requestLatencyMs());
+            long latencyMillis = outcome.requestLatencyMs();
+            if (latencyMillis > MIN_LOGGED_LATENCY_MILLIS) {
+                LOG.atLevel(latencyMillis > BrokerClient.PROBE_DELAY_MILLIS ? Level.INFO : Level.DEBUG)
+                        .log("The Kafka broker at {} answered {} after {} ms", getAddress(), request.apiKey(), latencyMillis);
             }
         } else if (outcome.wasTimedOut() && canWaitLonger) {
             failure = new SlowResponseException("the Kafka broker at %s did not answer within %d ms"

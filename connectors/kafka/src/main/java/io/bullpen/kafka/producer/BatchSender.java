@@ -46,9 +46,14 @@ public final class BatchSender {
     /** A broker recognizes duplicates among this many of a producer's latest batches in a partition. */
     private static final int MAX_BATCHES_IN_FLIGHT = 5;
 
-    private static final int MAX_REQUEST_BYTES = 4 << 20;
-    /** A broker serves the requests of one connection one at a time, replication included, and has this many threads by default. */
-    private static final int MAX_CONNECTIONS_PER_BROKER = 8;
+    /** Each further request of a connection waits for another replication. */
+    private static final int MAX_REQUEST_BYTES = 16 << 20;
+
+    /**
+     * A broker serves the requests of one connection one at a time, so a cluster with fewer brokers gets several connections to each.
+     * More would only cause retries: of two requests of one transaction that wait for its verification, a broker refuses the first.
+     */
+    private static final int MIN_PARALLEL_REQUESTS = 8;
     /** A broker gets another connection for this much work. */
     private static final int MIN_CONNECTION_BYTES = 512 << 10;
     /** An append costs a broker as much as this many bytes of a batch do. */
@@ -125,8 +130,9 @@ public final class BatchSender {
 
     private List<Request> planRequests(Map<LogPartition, Deque<OutgoingBatch>> pending) {
         List<Request> all = new ArrayList<>();
-        for (List<LogPartition> partitions :
-                session.getMetadata().groupByLeader(pending.keySet()).values()) {
+        var partitionsByLeader = session.getMetadata().groupByLeader(pending.keySet());
+        int maxConnectionCount = Math.max(1, MIN_PARALLEL_REQUESTS / partitionsByLeader.size());
+        for (List<LogPartition> partitions : partitionsByLeader.values()) {
             long[] weights = partitions.stream()
                     .mapToLong(partition -> APPEND_BYTES
                             + Objects.requireNonNull(pending.get(partition)).stream()
@@ -134,7 +140,7 @@ public final class BatchSender {
                                     .sum())
                     .toArray();
             long totalWeight = LongStream.of(weights).sum();
-            int connectionCount = Math.clamp(totalWeight / MIN_CONNECTION_BYTES, 1, MAX_CONNECTIONS_PER_BROKER);
+            int connectionCount = Math.clamp(totalWeight / MIN_CONNECTION_BYTES, 1, maxConnectionCount);
             Map<Integer, List<Request>> requestsByConnection = new TreeMap<>();
             long precedingWeight = 0;
             for (int index = 0; index < weights.length; index++) {
