@@ -1,5 +1,6 @@
 package io.bullpen.planner.skew;
 
+import io.bullpen.planner.cost.RowEstimator;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.KeySplit;
@@ -30,9 +31,10 @@ import org.jspecify.annotations.Nullable;
  * @param readerNanos the part that follows the source partitions
  * @param splitReaderNanos what remains of that with {@link KeySplit#SOURCE}
  * @param evenNanos the part that depends on the number of keys or aggregates, and not on their rows
+ * @param resultRows the rows that all queries write per event
  */
 public record PlanCosts(
-        StreamTable table, double readerNanos, double splitReaderNanos, double evenNanos, List<RoutingCosts> routings) {
+        StreamTable table, double readerNanos, double splitReaderNanos, double evenNanos, double resultRows, List<RoutingCosts> routings) {
     /**
      * The operators that receive source rows by {@code routing}, which reads only source columns.
      *
@@ -80,11 +82,16 @@ public record PlanCosts(
                 split.boundaryNanos.getOrDefault(routing, 0.0))));
         double routedNanos =
                 routings.stream().mapToDouble(RoutingCosts::unsplitNanos).sum();
+        RowEstimator rows = new RowEstimator(plan, statistics);
         return new PlanCosts(
                 table,
                 unsplit.readerNanos,
                 unsplit.model.estimateTotalNanos(plan.nodes().getFirst()) + CostModel.EXCHANGE_NANOS / 2,
                 unsplit.totalNanos - unsplit.readerNanos - routedNanos,
+                plan.nodes().stream()
+                        .filter(node -> node.operator() instanceof PhysicalOperator.Output)
+                        .mapToDouble(node -> rows.getOutput(node).rowsPerEvent())
+                        .sum(),
                 routings);
     }
 

@@ -29,6 +29,9 @@ final class DemandEstimator {
     /** On a smaller worker, the network, the compiler and the collector take turns with the tasks, which are that much slower. */
     private static final double FULL_SPEED_THREAD_COUNT = 4;
 
+    /** About 30 MB/s of results. A network of 1 Gbit/s then also has room for exchanges, checkpoints and the ends of windows. */
+    private static final double RESULT_ROWS_PER_WORKER_SECOND = 1.5e6;
+
     private static final double MEMORY_HEADROOM = 2.5;
 
     /** A weekend or a holiday must not make the next opening a surprise. */
@@ -73,6 +76,7 @@ final class DemandEstimator {
 
     private long lastNeededMillis;
     private int minTaskCount;
+    private double resultRows;
 
     DemandEstimator(Scheduler clock) {
         this.clock = clock;
@@ -87,6 +91,11 @@ final class DemandEstimator {
     /** Sets the demand of state that no sample includes, because it is saved. */
     void setMinTaskCount(int taskCount) {
         minTaskCount = taskCount;
+    }
+
+    /** Sets the rows that the queries are expected to write per event. */
+    void setResultRows(double rowsPerEvent) {
+        resultRows = rowsPerEvent;
     }
 
     /** Takes a sample that says nothing about the demand, because a slow worker delays the tasks. */
@@ -142,14 +151,24 @@ final class DemandEstimator {
         double peakRate = Math.max(
                 newPeak ? measuredRate : agedPeakRate,
                 slowdown * Math.min(agedPeakRate, StreamStatistics.ASSUMED_EVENTS_PER_SECOND));
-        int taskCount =
-                chooseTaskCount(started ? current.taskCount() : 0, peakRate * eventNanos / 1e9, workerThreads.getSum());
+        double peakCores = peakRate * eventNanos / 1e9;
+        int writerCount = countWriterTasks(agedPeakRate, workerThreads);
+        // The first sample of real records revises the estimates, which must not move a dataflow at the peak of its start.
+        int taskCount = started
+                ? Math.max(chooseTaskCount(current.taskCount(), peakCores, workerThreads.getSum()), Math.min(writerCount, current.taskCount()))
+                : Math.max(chooseTaskCount(0, SIGNIFICANT_RATIO * peakCores, workerThreads.getSum()), writerCount);
         int reservedCount =
-                started ? current.minTaskCount() : (int) Math.ceil(START_CPU_HEADROOM * peakRate * eventNanos / 1e9);
+                started ? current.minTaskCount() : (int) Math.ceil(START_CPU_HEADROOM * peakCores);
         reservedCount = lightWindowCount >= MIN_LIGHT_WINDOW_COUNT ? 0 : reservedCount;
         return newPeak
                 ? new TaskDemand(taskCount, reservedCount, (long) measuredRate, epochMillis)
                 : new TaskDemand(taskCount, reservedCount, current.peakRate(), current.peakEpochMillis());
+    }
+
+    /** Returns the threads of the workers that the results need. The network's speed is unknown, so a standby keeps its half. */
+    private int countWriterTasks(double eventsPerSecond, IntSummaryStatistics workerThreads) {
+        long workerCount = (long) (eventsPerSecond * resultRows / RESULT_ROWS_PER_WORKER_SECOND);
+        return roundUp(Math.min(workerCount, workerThreads.getCount() / 2) * workerThreads.getAverage());
     }
 
     private int chooseTaskCount(int currentCount, double peakCores, long threadCount) {

@@ -107,6 +107,7 @@ public final class ParallelismAdapter {
             }
         }
         estimator.setMinTaskCount(computeSavedStateDemand(catalog, dataflow));
+        estimator.setResultRows(costs.resultRows());
         return estimator.reviseDemand(
                 Objects.requireNonNullElseGet(
                         catalog.getPlan(dataflow.id()).demand(),

@@ -1,5 +1,7 @@
 package io.bullpen.cluster.adaptation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.TaskDemand;
@@ -47,6 +49,26 @@ class DemandEstimatorTest {
         runFor(Duration.ofMinutes(30));
 
         assertThat(taskCounts).containsExactly(32);
+    }
+
+    @Test
+    void keepsItsFirstCountWhenTheFirstSampleRaisesTheEstimateSlightly() {
+        estimatedNanos = 950;
+        runFor(Duration.ofSeconds(15));
+        estimatedNanos = 1100;
+        runFor(Duration.ofMinutes(10));
+
+        assertThat(taskCounts).containsExactly(16);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 32", "8, 32", "4, 16", "2, 8"})
+    void spreadsLargeResultsOverAtMostHalfOfTheWorkers(int workerCount, int expectedTaskCount) {
+        workerThreads = new IntSummaryStatistics(workerCount, 8, 8, 8L * workerCount);
+        estimator.setResultRows(3.2);
+        runFor(Duration.ofMinutes(10));
+
+        assertThat(taskCounts).containsExactly(expectedTaskCount);
     }
 
     @Test
