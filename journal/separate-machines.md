@@ -31,3 +31,12 @@ Brokers lost 0.1 to 1.6 of their 4 vCPUs to other guests, and workers about 1 of
 - The first attempt at the mix failed its queries within seconds: a prefetch through the snapshot of a shared dictionary read a later string's code. The simulation had never filled a dictionary that far.
 - The mix's second instance failed its verification because the source had expired. Its sample probably had under 10,000 rows, which started a larger one from the beginning. A sample beside a feed is no longer enlarged.
 - With the 8% symbol, verification ended 46 s after the run, so 160,000 rows a second are near the limit of such a host.
+
+## Second round: questions
+
+These were written before the runs. One machine answers none of them, because its brokers replicate over loopback.
+
+1. Which of a commit's writes takes the time, and where in the broker: its queue, the append, replication or the network?
+2. How much of Kafka's floor do checkpoints cause? The same run without them answers that.
+3. What is the peak of a start made of, once the job has enough workers?
+4. Do 200 one-core workers keep the worst p99 within 1.5 s from the start?

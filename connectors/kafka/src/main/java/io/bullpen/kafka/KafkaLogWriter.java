@@ -167,7 +167,10 @@ final class KafkaLogWriter extends BatchProducer implements LogWriter {
             knownDisconnectCount = session.getDisconnectCount();
             long startMillis = MonotonicTime.INSTANCE.hiResClockMs();
             endTransaction();
-            LOGGER.debug("writer={} decision_ms={}", producer.transactionalId(), MonotonicTime.INSTANCE.hiResClockMs() - startMillis);
+            LOGGER.debug(
+                    "writer={} decision_ms={}",
+                    producer.transactionalId(),
+                    MonotonicTime.INSTANCE.hiResClockMs() - startMillis);
         }
         return offsets;
     }

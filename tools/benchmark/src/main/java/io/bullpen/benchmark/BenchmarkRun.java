@@ -242,6 +242,7 @@ final class BenchmarkRun {
     private Duration preparePacedFeed() throws SQLException, InterruptedException {
         Instant start = settings.getFeed().schedule().start();
         if (!settings.isPrimary()) {
+            Generator.warmUp(settings.feeds(), log::createLoopback);
             Thread.sleep(Duration.between(
                     Instant.now(), Objects.requireNonNull(start).minus(JOIN_TIME)));
             return Duration.ZERO;
@@ -258,6 +259,7 @@ final class BenchmarkRun {
                 creationTime = processPreloadedFeed(generator);
             }
         }
+        Generator.warmUp(settings.feeds(), log::createLoopback);
         awaitWarmWorkers();
         if (settings.hasOtherInstances() && Instant.now().isAfter(Objects.requireNonNull(start))) {
             throw new BenchmarkException(

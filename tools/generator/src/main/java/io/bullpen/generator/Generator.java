@@ -1,10 +1,16 @@
 package io.bullpen.generator;
 
+import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogAppender;
+import io.bullpen.environment.log.LogLoopback;
+import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
+import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.environment.log.TopicDescription;
 import io.bullpen.generator.options.Destination;
 import io.bullpen.generator.options.FeedOptions;
+import io.bullpen.generator.options.Schedule;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
@@ -20,9 +26,28 @@ import java.util.function.Supplier;
 
 /** One running instance of a feed. Any thread may call it. */
 public final class Generator implements AutoCloseable {
+    private static final Duration WARM_UP_DURATION = Duration.ofSeconds(2);
+
     private final FeedRun run;
     private final List<WatermarkTimeline> timelines = new ArrayList<>();
     private final CompletableFuture<Void> completion;
+
+    private record LoopbackAppender(LogLoopback loopback) implements LogAppender {
+        @Override
+        public CompletableFuture<Void> append(List<RecordChunk> chunks) {
+            chunks.forEach(chunk -> loopback.openRecords(chunk.records()));
+            return CompletableFuture.allOf();
+        }
+
+        @Override
+        public CompletableFuture<Void> appendHeaderRecord(
+                List<LogPartition> partitions, String headerName, ByteSlice headerValue) {
+            return CompletableFuture.allOf();
+        }
+
+        @Override
+        public void close() {}
+    }
 
     Generator(
             List<FeedOptions> streams, Supplier<CompletableFuture<LogAppender>> appenderFactory, InstantSource clock) {
@@ -56,6 +81,21 @@ public final class Generator implements AutoCloseable {
     /** Starts writing to topics that exist. It opens one appender per stream and thread, and closes them at the end. */
     public static Generator start(List<FeedOptions> streams, Supplier<CompletableFuture<LogAppender>> appenderFactory) {
         return new Generator(streams, appenderFactory, InstantSource.system());
+    }
+
+    /**
+     * Generates the first seconds of {@code streams} and passes them to {@code loopbacks}, so that a paced feed does not begin in
+     * the interpreter and fall behind its schedule.
+     */
+    public static void warmUp(List<FeedOptions> streams, Supplier<LogLoopback> loopbacks) {
+        List<FeedOptions> preloaded = streams.stream()
+                .map(stream -> stream.withSchedule(
+                        Schedule.ofPreloaded(stream.schedule().rate(), WARM_UP_DURATION)))
+                .toList();
+        try (Generator generator =
+                start(preloaded, () -> CompletableFuture.completedFuture(new LoopbackAppender(loopbacks.get())))) {
+            generator.getCompletion().join();
+        }
     }
 
     /**

@@ -1,6 +1,5 @@
 package io.bullpen.planner.skew;
 
-import io.bullpen.planner.cost.RowEstimator;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.physical.KeySplit;
@@ -12,6 +11,7 @@ import io.bullpen.plan.physical.Slicing;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.planner.PlanningContext;
 import io.bullpen.planner.cost.CostModel;
+import io.bullpen.planner.cost.RowEstimator;
 import io.bullpen.planner.cost.StreamStatistics;
 import io.bullpen.planner.normalization.StreamProperties;
 import java.util.ArrayList;
@@ -34,7 +34,12 @@ import org.jspecify.annotations.Nullable;
  * @param resultRows the rows that all queries write per event
  */
 public record PlanCosts(
-        StreamTable table, double readerNanos, double splitReaderNanos, double evenNanos, double resultRows, List<RoutingCosts> routings) {
+        StreamTable table,
+        double readerNanos,
+        double splitReaderNanos,
+        double evenNanos,
+        double resultRows,
+        List<RoutingCosts> routings) {
     /**
      * The operators that receive source rows by {@code routing}, which reads only source columns.
      *

@@ -80,7 +80,11 @@ public final class BrokerCall {
             long latencyMillis = outcome.requestLatencyMs();
             if (latencyMillis > MIN_LOGGED_LATENCY_MILLIS) {
                 LOG.atLevel(latencyMillis > BrokerClient.PROBE_DELAY_MILLIS ? Level.INFO : Level.DEBUG)
-                        .log("The Kafka broker at {} answered {} after {} ms", getAddress(), request.apiKey(), latencyMillis);
+                        .log(
+                                "The Kafka broker at {} answered {} after {} ms",
+                                getAddress(),
+                                request.apiKey(),
+                                latencyMillis);
             }
         } else if (outcome.wasTimedOut() && canWaitLonger) {
             failure = new SlowResponseException("the Kafka broker at %s did not answer within %d ms"

@@ -35,6 +35,10 @@ public record TaskGrid(int taskCount, int columnCount) {
         return task - getColumn(task);
     }
 
+    public boolean areNeighbors(int task, int other) {
+        return getRow(task) == getRow(other) || getColumn(task) == getColumn(other);
+    }
+
     /** Returns the task that relays from {@code sender} into {@code column}. Full rows stand in for a short last row. */
     public int findRelay(int sender, int column) {
         int relay = getRow(sender) * columnCount + column;

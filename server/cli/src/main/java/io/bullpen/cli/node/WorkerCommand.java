@@ -86,7 +86,7 @@ public final class WorkerCommand implements Callable<Integer> {
     @Option(
             names = "--warm-up-limit",
             paramLabel = "DURATION",
-            defaultValue = "20s",
+            defaultValue = "60s",
             description =
                     "The longest time for which a plan runs on synthetic rows while few records arrive; 0s disables that.")
     private Duration warmUpLimit = Duration.ZERO;

@@ -153,12 +153,14 @@ final class DemandEstimator {
                 slowdown * Math.min(agedPeakRate, StreamStatistics.ASSUMED_EVENTS_PER_SECOND));
         double peakCores = peakRate * eventNanos / 1e9;
         int writerCount = countWriterTasks(agedPeakRate, workerThreads);
-        // The first sample of real records revises the estimates, which must not move a dataflow at the peak of its start.
+        // The first sample of real records revises the estimates, which must not move a dataflow at the peak of its
+        // start.
         int taskCount = started
-                ? Math.max(chooseTaskCount(current.taskCount(), peakCores, workerThreads.getSum()), Math.min(writerCount, current.taskCount()))
+                ? Math.max(
+                        chooseTaskCount(current.taskCount(), peakCores, workerThreads.getSum()),
+                        Math.min(writerCount, current.taskCount()))
                 : Math.max(chooseTaskCount(0, SIGNIFICANT_RATIO * peakCores, workerThreads.getSum()), writerCount);
-        int reservedCount =
-                started ? current.minTaskCount() : (int) Math.ceil(START_CPU_HEADROOM * peakCores);
+        int reservedCount = started ? current.minTaskCount() : (int) Math.ceil(START_CPU_HEADROOM * peakCores);
         reservedCount = lightWindowCount >= MIN_LIGHT_WINDOW_COUNT ? 0 : reservedCount;
         return newPeak
                 ? new TaskDemand(taskCount, reservedCount, (long) measuredRate, epochMillis)

@@ -3,15 +3,20 @@ package io.bullpen.cluster.worker;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.TaskCopy;
+import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.dataflow.protocol.TaskGrid;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.warmup.PlanWarmer;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.Scope;
+import io.bullpen.environment.WorkQueue;
 import io.bullpen.state.MemoryAccount;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +42,9 @@ final class WarmUpQueue {
     /** The commits of fewer queries are too small to be delayed by cold brokers. */
     private static final int MIN_LOG_QUERY_COUNT = 32;
 
-    private final String workerId;
+    private final NodeMessage.WorkerIdentity identity;
+    private final LinkWarmer links;
+    private final Scheduler control;
     private final Scheduler thread;
     private final long limitMillis;
     private final TaskHost host;
@@ -45,10 +53,20 @@ final class WarmUpQueue {
     private final AtomicInteger pendingCount = new AtomicInteger();
     private boolean awaitsGeneration;
     private boolean hasWarmedLog;
+    private volatile @Nullable Catalog latestCatalog;
 
-    /** Any thread may call {@code tasks}. */
-    WarmUpQueue(String workerId, Scheduler thread, long limitMillis, TaskHost host, Supplier<List<TaskStatus>> tasks) {
-        this.workerId = workerId;
+    /** {@code control} calls the methods, and {@code thread} runs the plans. Any thread may call {@code tasks}. */
+    WarmUpQueue(
+            NodeMessage.WorkerIdentity identity,
+            Scheduler control,
+            Scheduler thread,
+            long limitMillis,
+            TaskHost host,
+            LinkWarmer links,
+            Supplier<List<TaskStatus>> tasks) {
+        this.identity = identity;
+        this.links = links;
+        this.control = control;
         this.thread = thread;
         this.limitMillis = limitMillis;
         this.host = host;
@@ -56,6 +74,7 @@ final class WarmUpQueue {
     }
 
     void onCatalog(Catalog catalog) {
+        latestCatalog = catalog;
         queryCountsByDataflow.keySet().retainAll(catalog.dataflows().keySet());
         awaitsGeneration = false;
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
@@ -74,15 +93,11 @@ final class WarmUpQueue {
                 pendingCount.incrementAndGet();
                 long durationMillis = computeDurationMillis(queryCount);
                 thread.schedule(START_DELAY_MILLIS, () -> warmPlan(catalog, dataflow, durationMillis));
-                List<Generation.TaskSlot> slots = dataflow.generation().tasks();
-                if (!hasWarmedLog
-                        && queryCount >= MIN_LOG_QUERY_COUNT
-                        && !slots.isEmpty()
-                        && slots.getFirst().workerId().equals(workerId)) {
-                    hasWarmedLog = true;
-                    pendingCount.incrementAndGet();
-                    warmLog(dataflow);
-                }
+            }
+        }
+        for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            if (queryCountsByDataflow.getOrDefault(dataflow.id(), 0) >= MIN_LOG_QUERY_COUNT && !hasWarmedLog) {
+                scheduleLogWarmUp(dataflow);
             }
         }
     }
@@ -118,7 +133,10 @@ final class WarmUpQueue {
                                 host.getLog().createLoopback(),
                                 host.getSettings(),
                                 pages)
-                        .runSteps(thread, isUseful);
+                        .runSteps(thread, () -> {
+                            links.sendBundles(listNeighborAddresses(dataflow.id()));
+                            return isUseful.getAsBoolean();
+                        });
                 LOGGER.info(
                         "Warmed dataflow {} with {} result rows in {} ms",
                         dataflow.id(),
@@ -131,14 +149,51 @@ final class WarmUpQueue {
         pendingCount.decrementAndGet();
     }
 
-    /** One worker does this for the brokers, beside its plan. */
-    private void warmLog(DataflowEntry dataflow) {
+    /** Returns the workers with which the local tasks of a dataflow exchange rows, or this worker if there are none. */
+    private List<String> listNeighborAddresses(int dataflowId) {
+        List<String> addresses = new ArrayList<>();
+        DataflowEntry dataflow =
+                Objects.requireNonNull(latestCatalog).dataflows().get(dataflowId);
+        for (Generation generation : dataflow == null ? List.<Generation>of() : dataflow.listRunningGenerations()) {
+            TaskGrid grid =
+                    TaskGrid.of(generation.tasks().size(), host.getSettings().maxSingleRowTasks());
+            List<TaskCopy> copies = generation.listTaskCopies();
+            copies.stream()
+                    .filter(this::isLocal)
+                    .flatMap(own -> copies.stream()
+                            .filter(other -> !isLocal(other) && grid.areNeighbors(own.task(), other.task())))
+                    .forEach(neighbor -> addresses.add(neighbor.slot().address()));
+        }
+        return addresses.isEmpty() ? List.of(identity.address()) : addresses;
+    }
+
+    private boolean isLocal(TaskCopy copy) {
+        return copy.slot().workerId().equals(identity.id());
+    }
+
+    /** Does nothing unless this worker has a task of {@code dataflow}. */
+    private void scheduleLogWarmUp(DataflowEntry dataflow) {
+        List<TaskCopy> copies = dataflow.listRunningGenerations().stream()
+                .flatMap(generation -> generation.listTaskCopies().stream())
+                .toList();
+        copies.stream().filter(this::isLocal).findFirst().ifPresent(own -> {
+            hasWarmedLog = true;
+            pendingCount.incrementAndGet();
+            WorkQueue queue = host.getWorkQueue(TaskId.of(dataflow.id(), own));
+            control.schedule(START_DELAY_MILLIS, () -> warmLog(dataflow, queue, copies.indexOf(own), copies.size()));
+        });
+    }
+
+    /** Runs beside the plan's warm-up. */
+    private void warmLog(DataflowEntry dataflow, WorkQueue queue, int workerIndex, int workerCount) {
         long startMillis = thread.getElapsedMillis();
-        BooleanSupplier isUseful = () -> thread.getElapsedMillis() - startMillis < limitMillis / 2
+        BooleanSupplier isUseful = () -> thread.getElapsedMillis() - startMillis < limitMillis / 3
                 && countRecords(dataflow) < SUFFICIENT_RECORD_COUNT;
-        TaskId task = new TaskId(
-                dataflow.id(), Objects.requireNonNull(dataflow.generation()).number(), 0);
-        var _ = new LogWarmer(host.getLog(), host.getNamespace(), host.getWorkQueue(task), isUseful)
+        if (!isUseful.getAsBoolean()) {
+            pendingCount.decrementAndGet();
+            return;
+        }
+        var _ = new LogWarmer(host.getLog(), host.getNamespace(), queue, workerIndex, workerCount, isUseful)
                 .warmLog()
                 .whenComplete((commitCount, failure) -> {
                     if (failure == null) {

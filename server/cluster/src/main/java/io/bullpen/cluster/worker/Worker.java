@@ -137,7 +137,14 @@ public final class Worker implements AutoCloseable {
                                 environment.sendToLeader(leader, new NodeMessage.Suspension(identity, report))));
         memory = new MemoryAccount(settings.maxMemoryBytes(), settings.maxPageBytes(), threadCount);
         host = new Host(settings, threadFactory);
-        warmUps = new WarmUpQueue(id, threadFactory.apply("warm-up"), warmUpLimitMillis, host, this::listStatuses);
+        warmUps = new WarmUpQueue(
+                identity,
+                scope,
+                threadFactory.apply("warm-up"),
+                warmUpLimitMillis,
+                host,
+                new LinkWarmer(environment::sendMessage),
+                this::listStatuses);
         Scheduler archiveThread = threadFactory.apply("archive");
         archiver = new FallbackArchiver(environment, scope, catalogLog::getCatalog, archiveThread);
         leadSearch = new FallbackLeadSearch(

@@ -1,7 +1,5 @@
 package io.bullpen.cluster.adaptation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.TaskDemand;
@@ -13,6 +11,8 @@ import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Closes the loop between the estimator and a model of a dataflow whose throughput is proportional to its tasks. */
 class DemandEstimatorTest {
