@@ -134,7 +134,7 @@ public record StandingQuery(
     public int getWriterShard(int output, int shardCount) {
         // Similar queries have numbered names, whose hash codes are consecutive, and consecutive shards share a worker.
         long fraction = Integer.toUnsignedLong(name.hashCode() * GOLDEN_RATIO_MULTIPLIER);
-        return rotateWriterShard(output, shardCount, limit -> (int) (fraction * limit >>> Integer.SIZE));
+        return rotateWriterShard(output, shardCount, limit -> (int) ((fraction * limit) >>> Integer.SIZE));
     }
 
     /** Is {@link #getWriterShard} in a generation of formats 1 to 3. */
