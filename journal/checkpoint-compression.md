@@ -38,6 +38,8 @@ panes of different windows, 1% to 6%. Both took longer, and neither was kept.
 
 ## The interval
 
-Its budget was 4 raw bytes per event, of which about 2 reached a broker. It is now 2 compressed ones, so the interval is shorter at the same load. Its limit fell from 30 to 15 s, because a moved shard replays that much.
+Its budget was 4 raw bytes per event, of which about 2 reached a broker. It is now 2 compressed ones, so the interval is shorter at the same load. A moved shard replays that much, so the limit first fell from 30 to 15 s.
+But 6,000 contracts of the options workload, at their target rate, upload 31 MB every 15 s, which would be 520 MB/s for all. The sum of an upload's cost, which falls with the interval, and a replay's, which grows, is least at
+the square root of the bytes. So the interval follows that above 9 s, up to 60 s.
 
 Any dataflow may supersede 4 MB/s. With 1 MB/s, the stress case `large-state` chose 15 s, and uploaded 9.8 MB/s; few of its 5M keys repeat, so the longer interval saved little.

@@ -12,8 +12,11 @@ public final class CheckpointTimer {
     /** This much is allowed however few events arrive, because a broker hardly notices it. */
     private static final long MIN_SUPERSEDED_BYTES_PER_MILLI = 4000;
 
+    /** Uploads fall and replays grow with the interval. Their sum is least if it follows the square root of the bytes, as it does beyond this. */
+    private static final long MAX_LINEAR_INTERVAL_MILLIS = 9000;
+
     /** Bounds the replay of a recovery. */
-    private static final long MAX_AFFORDABLE_INTERVAL_MILLIS = 15_000;
+    private static final long MAX_AFFORDABLE_INTERVAL_MILLIS = 60_000;
 
     /** Bounds the commits and files of a fast catch-up with little state. */
     private static final long MIN_PROGRESS_INTERVAL_MILLIS = 2000;
@@ -120,9 +123,9 @@ public final class CheckpointTimer {
         long bytesPerMilli = SUPERSEDED_BYTES_PER_EVENT
                 * Math.max(0, eventCount - completeEventCount)
                 / Math.max(1, openedMillis - completeOpenedMillis);
-        affordableIntervalMillis = Math.min(
-                supersededBytes / Math.max(bytesPerMilli, MIN_SUPERSEDED_BYTES_PER_MILLI),
-                MAX_AFFORDABLE_INTERVAL_MILLIS);
+        long linearMillis = supersededBytes / Math.max(bytesPerMilli, MIN_SUPERSEDED_BYTES_PER_MILLI);
+        long rootMillis = (long) Math.sqrt((double) linearMillis * MAX_LINEAR_INTERVAL_MILLIS);
+        affordableIntervalMillis = Math.min(Math.min(linearMillis, rootMillis), MAX_AFFORDABLE_INTERVAL_MILLIS);
         completeEventCount = eventCount;
         completeOpenedMillis = openedMillis;
         phase = Phase.IDLE;

@@ -489,7 +489,8 @@ public final class RowHistory implements KeyedStructure {
         long directory = record + Memory.getInt(record + KeyRecord.DIRECTORY_OFFSET);
         long entry = chunks.sealChunk(ChunkLog.toReference(chunks.getCurrentTag(), record + KeyRecord.OPEN_CHUNK));
         Memory.putLong(directory + ((rowCount >>> CHUNK_SHIFT) - 1L) * Long.BYTES, entry);
-        chunks.clearMasks(record + KeyRecord.OPEN_CHUNK);
+        // A checkpoint would upload stale rows.
+        Memory.clearBytes(record + KeyRecord.OPEN_CHUNK, chunks.computeBytes(chunks.getCurrentTag(), CHUNK_ROWS));
         maxRowCount = Math.max(maxRowCount, rowCount + CHUNK_ROWS);
     }
 
