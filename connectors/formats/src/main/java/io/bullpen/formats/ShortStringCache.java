@@ -19,7 +19,11 @@ final class ShortStringCache {
 
     private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
     private static final int MIN_SLOT_COUNT = 1 << 10;
-    private static final int MAX_SLOT_COUNT = 1 << 17;
+
+    /** Each string column of each reader has a cache, which no account counts. So a heap below 2 GiB gets smaller ones. */
+    private static final int MAX_SLOT_COUNT =
+            Integer.highestOneBit(Math.clamp(Runtime.getRuntime().maxMemory() / 14_000, MIN_SLOT_COUNT, 1 << 17));
+
     private static final long KEY_FACTOR = 0x9FB21C651E98DF25L;
     private static final long HEAD_FACTOR = 0xC2B2AE3D27D4EB4FL;
 

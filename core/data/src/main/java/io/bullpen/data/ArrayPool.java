@@ -27,11 +27,12 @@ public final class ArrayPool {
             Stream.<Deque<byte[]>>generate(ArrayDeque::new).limit(Integer.SIZE).toList();
 
     private long freeBytes;
-    private long spareBytes;
+    private long keptBytes;
 
     /** Beyond {@code maxFreeBytes}, the pool discards arrays of the length that takes the most memory. */
     public ArrayPool(long maxFreeBytes) {
         this.maxFreeBytes = maxFreeBytes;
+        keptBytes = maxFreeBytes;
     }
 
     /**
@@ -59,9 +60,9 @@ public final class ArrayPool {
         }
     }
 
-    /** Lets the pool keep {@code byteCount} until the next call, if that exceeds its own limit. */
-    public synchronized void setSpareBytes(long byteCount) {
-        spareBytes = byteCount;
+    /** Lets the pool keep {@code byteCount} until the next call, in place of its own limit. */
+    public synchronized void setKeptBytes(long byteCount) {
+        keptBytes = byteCount;
         discardExcessArrays();
     }
 
@@ -82,7 +83,7 @@ public final class ArrayPool {
     }
 
     private void discardExcessArrays() {
-        while (freeBytes > Math.max(maxFreeBytes, spareBytes)) {
+        while (freeBytes > keptBytes) {
             freeBytes -= Collections.max(freeArrays, Comparator.comparingLong(ArrayPool::countBytes))
                     .removeFirst()
                     .length;

@@ -38,11 +38,11 @@ class ArrayPoolTest {
     @Test
     void keepsMoreArraysOnlyWhileMemoryIsSpare() {
         List<byte[]> arrays = List.of(new byte[8192], new byte[8192], new byte[8192]);
-        pool.setSpareBytes(30_000);
+        pool.setKeptBytes(30_000);
         arrays.forEach(pool::releaseArray);
         assertThat(pool.resizeArray(new byte[0], 0, 8192)).isSameAs(arrays.get(2));
 
-        pool.setSpareBytes(0);
+        pool.setKeptBytes(10_000);
 
         assertThat(pool.resizeArray(new byte[0], 0, 8192)).isSameAs(arrays.get(1));
         assertThat(pool.resizeArray(new byte[0], 0, 8192)).isNotSameAs(arrays.getFirst());

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /**
  * What the exchanges of all shards of one task share: a dictionary per column, through which they pass strings as codes, and the
@@ -34,8 +35,8 @@ public final class ExchangeResources {
         }
     }
 
-    /** Sets the task's share of the memory, a part of which may hold free arrays. */
-    public void setShareBytes(long byteCount) {
+    /** Sets the task's current share of the memory, a part of which may hold free arrays. */
+    public void setShareBytes(LongSupplier byteCount) {
         pool.setShareBytes(byteCount);
     }
 

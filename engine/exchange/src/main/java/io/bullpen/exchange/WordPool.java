@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,7 @@ final class WordPool {
     private static final int FREE_DIVISOR = 4;
 
     private final Int2ObjectMap<Deque<long[]>> freeArraysByLength = new Int2ObjectOpenHashMap<>();
-    private long maxFreeBytes;
+    private LongSupplier shareBytes = () -> 0;
     private long freeBytes;
 
     /** The references to the arrays of some rows. An array that is never released is only not reused. */
@@ -51,8 +52,8 @@ final class WordPool {
         }
     }
 
-    synchronized void setShareBytes(long byteCount) {
-        maxFreeBytes = byteCount / FREE_DIVISOR;
+    synchronized void setShareBytes(LongSupplier byteCount) {
+        shareBytes = byteCount;
     }
 
     /** Returns one reference to {@code wordCount} arrays with unspecified contents. {@code rowCounts} takes the index of a word. */
@@ -92,6 +93,7 @@ final class WordPool {
                 freeBytes += (long) array.length * Long.BYTES;
             }
         }
+        long maxFreeBytes = shareBytes.getAsLong() / FREE_DIVISOR;
         while (freeBytes > maxFreeBytes) {
             var _ = pollArray(Collections.max(
                     freeArraysByLength.keySet(),

@@ -75,7 +75,7 @@ final class ExchangeHarness {
 
     private static ExchangeResources createResources() {
         ExchangeResources resources = new ExchangeResources();
-        resources.setShareBytes(1 << 22);
+        resources.setShareBytes(() -> 1 << 22);
         return resources;
     }
 

@@ -67,7 +67,13 @@ public final class MemoryAccount {
     }
 
     private void resizePool() {
-        arrayPool.setSpareBytes((limitBytes - withheldBytes - publishedTotalBytes.get()) / SPARE_POOL_DIVISOR);
+        arrayPool.setKeptBytes(Math.max(
+                (long) (getPoolFraction() * limitBytes / POOL_DIVISOR),
+                (limitBytes - withheldBytes - publishedTotalBytes.get()) / SPARE_POOL_DIVISOR));
+    }
+
+    private double getPoolFraction() {
+        return Math.clamp(1.5 - 3.0 * withheldBytes / limitBytes, 0, 1);
     }
 
     /** Sets the size of the {@link HeapReserve}, which each new reservation refills. */
@@ -116,6 +122,11 @@ public final class MemoryAccount {
         /** Returns the part of the limit that unreserved objects leave, at least a quarter. Steps and buffers shrink with it. */
         public double getAvailableFraction() {
             return Math.max(0.25, 1 - (double) withheldBytes / limitBytes);
+        }
+
+        /** Returns the part of their limits that pools of free buffers may fill. It is 0 once unreserved objects take half of the account. */
+        public double getPoolFraction() {
+            return MemoryAccount.this.getPoolFraction();
         }
 
         public synchronized long getReservedBytes() {

@@ -10,6 +10,7 @@ import io.bullpen.exchange.RowChannel;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BatchConsumer;
 import io.bullpen.runtime.StageLink;
+import io.bullpen.state.MemoryAccount;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -38,9 +39,9 @@ final class ExchangeBuilder {
         this.context = context;
         this.channelIndexes = channelIndexes;
         this.memoryBytes = memoryBytes;
-        context.exchanges()
-                .setShareBytes(
-                        context.getThreadShareBytes() * context.location().countLocalTasks());
+        long shareBytes = context.getThreadShareBytes() * context.location().countLocalTasks();
+        MemoryAccount.Reservation reservation = context.pages().getReservation();
+        context.exchanges().setShareBytes(() -> (long) (shareBytes * reservation.getPoolFraction()));
     }
 
     ExchangeOperator createExchange(

@@ -275,9 +275,11 @@ public final class RowBuffer {
 
     /** Expressions and exchanges cache results for each entry, so a small heap needs small dictionaries. */
     private boolean isFull(StringDictionary dictionary) {
+        long maxBytes =
+                (long) (store.getReservation().getAvailableFraction() * settings.maxMemoryBytes() / DICTIONARY_DIVISOR);
         return dictionary.isFull()
                 || dictionary.holdsUniqueText()
-                || dictionary.exceeds(Math.max(MIN_DICTIONARY_BYTES, settings.maxMemoryBytes() / DICTIONARY_DIVISOR));
+                || dictionary.exceeds(Math.max(MIN_DICTIONARY_BYTES, maxBytes));
     }
 
     private void storeChunk(RowChunk chunk) {
@@ -290,7 +292,9 @@ public final class RowBuffer {
     }
 
     private void freeChunk(RowChunk chunk) {
-        if (freeChunks.size() * chunkCapacity < 2 * settings.maxStepRows() && !hasFullDictionary(chunk)) {
+        double maxFreeRows =
+                2.0 * settings.maxStepRows() * store.getReservation().getPoolFraction();
+        if (freeChunks.size() * chunkCapacity < maxFreeRows && !hasFullDictionary(chunk)) {
             freeChunks.addLast(chunk);
         }
     }

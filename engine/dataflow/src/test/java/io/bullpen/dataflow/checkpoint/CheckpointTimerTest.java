@@ -13,7 +13,11 @@ class CheckpointTimerTest {
     private static final int INTERVAL_MILLIS = 10_000;
 
     @ParameterizedTest
-    @CsvSource({"1000, 32000000, 8000", "2000000, 100000000, 15000", "8000000, 50000000, 3125", "1000, 9000000000, 60000"
+    @CsvSource({
+        "1000, 32000000, 8000",
+        "2000000, 100000000, 15000",
+        "8000000, 50000000, 3125",
+        "1000, 9000000000, 60000"
     })
     void affordsMoreBytesWithMoreEvents(long eventsPerSecond, long supersededBytes, long expectedMillis) {
         Simulator simulator = new Simulator(1);

@@ -187,7 +187,7 @@ class SequencerTest {
     @Test
     void lengthensTheDefaultIntervalAfterALargeCheckpoint() {
         startSequencer();
-        checkpoints.completeCheckpoint(/* supersededBytes= */ 40_000_000, /* eventCount= */ 0);
+        checkpoints.completeCheckpoint(/* supersededBytes= */ 178_000_000, /* eventCount= */ 0);
         reportLimit(10);
         reportLimit(10);
 
