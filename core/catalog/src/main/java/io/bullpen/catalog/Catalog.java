@@ -167,7 +167,7 @@ public record Catalog(
     public Optional<QueryFailure> findIsolation(QueryEntry entry) {
         return findFailure(entry.topic())
                 .filter(QueryFailure::causesIsolation)
-                .filter(failure -> entry.suspension() != null
+                .filter(failure -> entry.isSuspended()
                         ? failure.reason().equals(entry.suspension())
                         : entry.outputStartNanos() <= Math.max(failure.startNanos(), failure.computeEndNanos())
                                 && !Objects.requireNonNull(dataflows.get(entry.dataflowId()))

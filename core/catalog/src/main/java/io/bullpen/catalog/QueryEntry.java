@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.catalog.QueryState.Event;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.physical.QueryLimits;
 import io.bullpen.plan.physical.StandingQuery;
@@ -51,9 +52,46 @@ public record QueryEntry(
     /** The output start of a version that is rebuilding its state beside its predecessor, or ended before its output began. */
     public static final long NO_OUTPUT = Long.MAX_VALUE;
 
+    /** Decodes the stored fields, which have had this meaning since format 1. */
+    public QueryState getState() {
+        if (suspension != null) {
+            return new QueryState.Suspended(suspension);
+        }
+        if (isActive()) {
+            return hasOutput() ? new QueryState.Running() : new QueryState.Rebuilding();
+        }
+        return hasRecordedEnd() ? new QueryState.Ended(endNanos) : new QueryState.Retiring();
+    }
+
+    public QueryEntry applyEvent(Event event) {
+        return switch (event) {
+            case Event.TakeOutput(long startNanos) -> withOutputStart(startNanos);
+            case Event.ReleaseOutput _ -> withOutputStart(NO_OUTPUT);
+            case Event.Interrupt(long cutNanos, String reason) -> withEnd(cutNanos, isCurrent() ? reason : null);
+            case Event.Suspend(String reason) -> withEnd(Math.min(endNanos, PENDING_END), reason);
+            case Event.Retire _ -> withEnd(Math.min(endNanos, PENDING_END), null);
+            case Event.End(long cutNanos) -> withEnd(cutNanos, null);
+            case Event.MoveEnd(long cutNanos) -> withEnd(cutNanos, suspension);
+        };
+    }
+
+    /** Returns true if it is running or rebuilding. */
+    public boolean isActive() {
+        return endNanos == NO_END;
+    }
+
+    public boolean isSuspended() {
+        return suspension != null;
+    }
+
+    /** Returns true if it is retiring or suspended, and the coordinator has yet to record its end. */
+    public boolean awaitsEnd() {
+        return endNanos == PENDING_END;
+    }
+
     /** Returns true if this version is neither dropped nor succeeded by another. */
     public boolean isCurrent() {
-        return endNanos == NO_END || suspension != null;
+        return isActive() || isSuspended();
     }
 
     public boolean hasRecordedEnd() {
@@ -65,7 +103,7 @@ public record QueryEntry(
     }
 
     public boolean isRebuilding() {
-        return endNanos == NO_END && !hasOutput();
+        return getState() instanceof QueryState.Rebuilding;
     }
 
     /** Returns the event time at which it enters the plan. */
@@ -106,12 +144,13 @@ public record QueryEntry(
         if (cutNanos <= getEntryNanos()) {
             return new CatalogChange.RemoveQuery(query.id());
         }
-        return cutNanos > endNanos ? retire() : withEnd(cutNanos, null).withStateSavedAtEnd(false);
+        return cutNanos > endNanos
+                ? retire()
+                : applyEvent(new Event.End(cutNanos)).withStateSavedAtEnd(false);
     }
 
-    /** Returns this version as one that is not current. Unless it has an end, the coordinator records one later. */
     public QueryEntry retire() {
-        return withEnd(Math.min(endNanos, PENDING_END), null);
+        return applyEvent(new Event.Retire());
     }
 
     public QueryEntry withStateSavedAtEnd(boolean saved) {
@@ -122,7 +161,7 @@ public record QueryEntry(
         return withState(query, transfer.withSavedAtEnd(/* newSavedAtEnd= */ true, /* newCopiedAtEnd= */ true));
     }
 
-    public QueryEntry withEnd(long newEndNanos, @Nullable String newSuspension) {
+    private QueryEntry withEnd(long newEndNanos, @Nullable String newSuspension) {
         return copyWith(copy -> {
             copy.endNanos = newEndNanos;
             copy.suspension = newSuspension;
@@ -134,7 +173,7 @@ public record QueryEntry(
         return copyWith(copy -> copy.insufficientThreadCount = threadCount);
     }
 
-    public QueryEntry withOutputStart(long newOutputStartNanos) {
+    private QueryEntry withOutputStart(long newOutputStartNanos) {
         return copyWith(copy -> copy.outputStartNanos = newOutputStartNanos);
     }
 

@@ -1,5 +1,6 @@
 package io.bullpen.catalog;
 
+import io.bullpen.catalog.QueryState.Event;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.logical.RequiredHistory;
 import java.util.ArrayList;
@@ -77,7 +78,8 @@ public record QueryLineage(List<QueryEntry> versions) {
             if (earlier.endNanos() == merged.outputStartNanos()
                     && earlier.endNanos() <= merged.endNanos()
                     && CutTimes.haveEqualWindows(earlier, merged.query().plan())) {
-                merged = merged.withOutputStart(Math.min(earlier.outputStartNanos(), earlier.endNanos()));
+                merged = merged.applyEvent(
+                        new Event.TakeOutput(Math.min(earlier.outputStartNanos(), earlier.endNanos())));
             }
         }
         return merged;

@@ -211,7 +211,7 @@ final class ClusterMetrics {
                         "query_suspended",
                         "1 if the query has exceeded a limit.",
                         queryLabels,
-                        entry.suspension() == null ? 0 : 1);
+                        entry.isSuspended() ? 1 : 0);
             }
         }
     }

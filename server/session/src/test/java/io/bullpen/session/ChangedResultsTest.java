@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryState.Event;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogPartition;
@@ -53,7 +54,7 @@ class ChangedResultsTest extends SessionFixture {
         Catalog replaced = control.catalog;
         QueryEntry predecessor = replaced.queries().firstEntry().getValue();
         // Without any report, only a version with this end counts as finished.
-        control.applyChanges(List.of(predecessor.withEnd(Long.MIN_VALUE, null)));
+        control.applyChanges(List.of(predecessor.applyEvent(new Event.End(Long.MIN_VALUE))));
         execute("DECLARE d CURSOR FOR SUBSCRIBE q");
         appendValue(TOPIC, 0, "\4\2");
         appendValue(TOPIC, 0, "\6\2");

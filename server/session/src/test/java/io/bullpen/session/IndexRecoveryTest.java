@@ -3,6 +3,7 @@ package io.bullpen.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bullpen.catalog.QueryState.Event;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogPartition;
@@ -88,7 +89,7 @@ class IndexRecoveryTest extends IndexFixture {
                 ByteSlice.ofUtf8("{}"),
                 Duration.ofDays(100).toMillis(),
                 true));
-        control.applyChanges(List.of(getQuery("q").withEnd(Long.MIN_VALUE, "a limit")));
+        control.applyChanges(List.of(getQuery("q").applyEvent(new Event.Interrupt(Long.MIN_VALUE, "a limit"))));
         execute(CREATE_INDEX);
         assertThat(queryRows(SELECT_ALL)).containsExactly("B|1");
     }

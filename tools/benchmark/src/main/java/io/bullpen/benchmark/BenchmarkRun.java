@@ -98,7 +98,7 @@ final class BenchmarkRun {
                 .toList();
         Collection<QueryEntry> queries =
                 CatalogLog.readCatalog(log, kafka.namespace()).join().queries().values().stream()
-                        .filter(query -> query.endNanos() == QueryEntry.NO_END)
+                        .filter(query -> query.isActive())
                         .filter(query -> createdNames.contains(query.query().name()))
                         .toList();
         if (queries.size() < Set.copyOf(createdNames).size() && !settings.isPrimary()) {

@@ -73,7 +73,7 @@ final class QueryStopper {
                 && Objects.requireNonNull(catalog.dataflows().get(task.dataflowId()))
                         .primary();
         stopped.setStoppableIds(catalog.listQueries(task.dataflowId()).stream()
-                .filter(entry -> allowed && entry.endNanos() == QueryEntry.NO_END && entry.hasOutput())
+                .filter(entry -> allowed && entry.isActive() && entry.hasOutput())
                 .map(entry -> entry.query().id())
                 .collect(Collectors.toSet()));
         stopped.getPendingReasons().keySet().stream()

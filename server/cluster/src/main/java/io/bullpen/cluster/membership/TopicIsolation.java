@@ -323,6 +323,6 @@ final class TopicIsolation {
     }
 
     private static boolean isRunning(QueryEntry entry) {
-        return entry.endNanos() == QueryEntry.NO_END && entry.hasOutput();
+        return entry.isActive() && entry.hasOutput();
     }
 }

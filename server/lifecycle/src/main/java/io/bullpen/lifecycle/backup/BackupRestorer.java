@@ -10,6 +10,7 @@ import io.bullpen.catalog.DataflowInput;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryState.Event;
 import io.bullpen.catalog.SavedState;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
@@ -166,8 +167,8 @@ public final class BackupRestorer {
                         if (!written.get(index)) {
                             long startNanos = getStartNanos(
                                     Objects.requireNonNull(catalog.dataflows().get(entry.dataflowId())));
-                            changes.add(entry.withOutputStart(
-                                    Math.max(entry.outputStartNanos(), Math.min(startNanos, entry.endNanos()))));
+                            changes.add(entry.applyEvent(new Event.TakeOutput(
+                                    Math.max(entry.outputStartNanos(), Math.min(startNanos, entry.endNanos())))));
                         } else if (!repeatsResults) {
                             throw refuseRestore(
                                     "topic \"%s\" has records, which the restored query could write again; delete it, or pass --repeat-results"

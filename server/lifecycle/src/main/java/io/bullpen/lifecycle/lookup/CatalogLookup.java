@@ -177,9 +177,7 @@ public final class CatalogLookup {
      */
     public static boolean isSuperseded(Catalog catalog, ClusterStatus status, QueryEntry entry) {
         QueryLineage lineage = QueryLineage.of(catalog, entry);
-        return lineage.findCurrent()
-                        .filter(current -> current.suspension() == null)
-                        .isPresent()
+        return lineage.findCurrent().filter(current -> !current.isSuspended()).isPresent()
                 && entry.query().id() < lineage.getLastWriter().query().id()
                 && entry.isFinishedAt(
                         status.findCheckpoint(getDataflow(catalog, entry)).timeNanos());

@@ -6,6 +6,7 @@ import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryGroup;
+import io.bullpen.catalog.QueryState.Event;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
@@ -66,7 +67,7 @@ record DeferredSwitch(ChangeContext context, QueryEntry suspended, QueryVersion 
         List<CatalogChange> changes = new ArrayList<>(successor.predecessorChanges());
         changes.add(dataflow);
         changes.add(resumed.withDefinition(resumed.sql(), resumed.options(), removeExplicitLimits(successor.limits()))
-                .withEnd(successor.predecessorEndNanos(), null));
+                .applyEvent(new Event.End(successor.predecessorEndNanos())));
         changes.add(successor.toEntry(resumed.query().id() + 1, dataflow, startNanos, List.of()));
         return changes;
     }

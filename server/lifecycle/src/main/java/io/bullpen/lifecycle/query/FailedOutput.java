@@ -5,6 +5,8 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.QueryLineage;
+import io.bullpen.catalog.QueryState;
+import io.bullpen.catalog.QueryState.Event;
 import io.bullpen.cluster.control.SystemTopics;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -166,7 +168,11 @@ record FailedOutput(ChangeContext context, QueryEntry current) {
                 definition,
                 QueryDraft.copyOf(definition, QueryOptions.DEFAULT),
                 formatGapRemedy(),
-                version -> version.withEnd(endNanos, definition.suspension()).withStateSavedAtEnd(savesState));
+                version -> version.applyEvent(
+                                definition.getState() instanceof QueryState.Suspended(String reason)
+                                        ? new Event.Interrupt(endNanos, reason)
+                                        : new Event.End(endNanos))
+                        .withStateSavedAtEnd(savesState));
         CompletableFuture<Void> stateTopic = savesState
                 ? SystemTopics.createCheckpointTopic(
                         context.log(), context.namespace(), context.catalog().nextId())

@@ -219,7 +219,7 @@ final class QueryPlacement {
 
     private boolean resumesIsolatedQuery() {
         return context.catalog().queries().values().stream()
-                .anyMatch(entry -> entry.suspension() != null
+                .anyMatch(entry -> entry.isSuspended()
                         && entry.topic().equals(versions.getFirst().topic())
                         && context.catalog().findIsolation(entry).isPresent());
     }

@@ -45,7 +45,7 @@ final class QueryReplacement {
             checkResetDelays(writer.query().plan(), draft.plan());
         }
         if (!discardsState
-                && old.suspension() == null
+                && !old.isSuspended()
                 && draft.plan().equals(old.query().plan())
                 && !draft.changesPartitioningOption(old)) {
             return keepVersion(recording, old, draft);
@@ -54,7 +54,7 @@ final class QueryReplacement {
                 recording, old, draft, "to start the new definition with empty state, add WITH ('state' = 'empty')");
         FailedOutput output = new FailedOutput(context, old);
         CompletableFuture<Void> topic =
-                old.suspension() == null ? CompletableFuture.allOf() : OutputTopics.restoreResultTopic(context, old);
+                old.isSuspended() ? OutputTopics.restoreResultTopic(context, old) : CompletableFuture.allOf();
         return topic.thenComposeAsync(
                         _ -> discardsState
                                 ? output.completeBefore(

@@ -48,7 +48,7 @@ public final class QueryResumption {
                     SqlState.INVALID_PARAMETER_VALUE,
                     "RESUME takes only 'start' = 'latest'; omit 'start' to continue at the time of the suspension");
         }
-        if (old.suspension() == null) {
+        if (!old.isSuspended()) {
             throw new QueryException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "query \"%s\" is not suspended; SHOW QUERIES lists its state".formatted(statement.name()));

@@ -7,6 +7,7 @@ import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.QueryLineage;
+import io.bullpen.catalog.QueryState.Event;
 import io.bullpen.data.Position;
 import io.bullpen.plan.physical.StandingQuery;
 import java.util.ArrayList;
@@ -66,16 +67,16 @@ record FailedQuery(
         boolean savesState = findSavedId(catalog).filter(savableIds::contains).isPresent();
         for (QueryEntry entry : QueryLineage.of(catalog, first).versions()) {
             if (unfinished.contains(entry)) {
-                QueryEntry ended = entry.withEnd(findCutNanos(catalog, entry), entry.isCurrent() ? reason : null)
+                QueryEntry ended = entry.applyEvent(new Event.Interrupt(findCutNanos(catalog, entry), reason))
                         .withStateSavedAtEnd(savesState && entry.equals(first));
                 if (memoryExhausted && ended.transfer().savedAtEnd()) {
                     ended = ended.withStateCopiedAtEnd();
                 }
                 // A replacement that was still to take effect remains the definition, and applies when the query
                 // resumes.
-                changes.add(entry.equals(first) ? ended : ended.withOutputStart(QueryEntry.NO_OUTPUT));
+                changes.add(entry.equals(first) ? ended : ended.applyEvent(new Event.ReleaseOutput()));
             } else if (entry.isCurrent() && first.hasOutput() && !entry.hasOutput()) {
-                changes.add(entry.withEnd(entry.retire().endNanos(), reason));
+                changes.add(entry.applyEvent(new Event.Suspend(reason)));
             }
         }
         changes.add(describeFailure(catalog, first, unfinished));

@@ -48,7 +48,7 @@ record QueryCollector(ClusterControl control, Scope term) {
     private static Stream<QueryEntry> streamOrphans(Catalog catalog) {
         return catalog.queries().values().stream()
                 .filter(entry -> entry.hasOutput()
-                        && entry.endNanos() == QueryEntry.PENDING_END
+                        && entry.awaitsEnd()
                         && QueryLineage.of(catalog, entry).findCurrent().isEmpty());
     }
 

@@ -87,8 +87,8 @@ final class QueryResumer {
         Catalog catalog = control.getCatalog();
         retryMillisByQuery.values().removeIf(retryMillis -> retryMillis <= term.getElapsedMillis());
         Optional<QueryEntry> due = catalog.queries().values().stream()
-                .filter(entry -> entry.suspension() != null
-                        && catalog.findIsolation(entry).isPresent())
+                .filter(entry ->
+                        entry.isSuspended() && catalog.findIsolation(entry).isPresent())
                 .filter(entry -> !retryMillisByQuery.containsKey(entry.query().id()) && hasSavedState(catalog, entry))
                 .findFirst();
         due.ifPresent(

@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryLineage;
+import io.bullpen.catalog.QueryState.Event;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -37,18 +38,18 @@ record QuerySuspension(QueryLineage lineage, QueryEntry violator, long cutNanos)
     List<CatalogChange> listChanges(String reason, boolean savesState) {
         Optional<Integer> savedId = findSavedId();
         if (savedId.isEmpty()) {
-            return List.of(violator.withEnd(cutNanos, reason));
+            return List.of(violator.applyEvent(new Event.Interrupt(cutNanos, reason)));
         }
         List<CatalogChange> changes = new ArrayList<>();
         for (QueryEntry entry : lineage.versions()) {
-            String suspension = entry.isCurrent() ? reason : null;
             if (entry.query().id() == savedId.get()) {
-                QueryEntry ended = entry.withEnd(cutNanos, suspension);
+                QueryEntry ended = entry.applyEvent(new Event.Interrupt(cutNanos, reason));
                 changes.add(ended.withStateSavedAtEnd(savesState));
             } else if (isInterrupted(entry)) {
-                changes.add(entry.withEnd(cutNanos, suspension).withOutputStart(QueryEntry.NO_OUTPUT));
+                changes.add(
+                        entry.applyEvent(new Event.Interrupt(cutNanos, reason)).applyEvent(new Event.ReleaseOutput()));
             } else if (entry.isCurrent()) {
-                changes.add(entry.withEnd(entry.retire().endNanos(), reason));
+                changes.add(entry.applyEvent(new Event.Suspend(reason)));
             }
         }
         return changes;

@@ -7,6 +7,7 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryLineage;
+import io.bullpen.catalog.QueryState.Event;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.environment.Scope;
@@ -121,7 +122,7 @@ record QuerySwitcher(ClusterControl control, Scope term) {
         List<CatalogChange> changes = new ArrayList<>();
         for (QueryEntry entry : catalog.listQueries(dataflowId)) {
             if (isAbandoned(entry)) {
-                changes.add(entry.withEnd(cutNanos, entry.suspension()));
+                changes.add(entry.applyEvent(new Event.MoveEnd(cutNanos)));
             } else if (succeedsWriterIn(catalog, entry, dataflowId)) {
                 changes.addAll(listSwitch(catalog, entry, cutNanos));
             }
@@ -133,7 +134,7 @@ record QuerySwitcher(ClusterControl control, Scope term) {
         long switchNanos = findSwitchNanos(catalog, rebuilt, cutNanos);
         return List.of(
                 CutTimes.endForSwitch(getWriter(catalog, rebuilt), switchNanos, cutNanos),
-                rebuilt.withOutputStart(switchNanos));
+                rebuilt.applyEvent(new Event.TakeOutput(switchNanos)));
     }
 
     private static long findSwitchNanos(Catalog catalog, QueryEntry rebuilt, long cutNanos) {
@@ -144,7 +145,7 @@ record QuerySwitcher(ClusterControl control, Scope term) {
     }
 
     private static boolean isAbandoned(QueryEntry entry) {
-        return !entry.hasOutput() && entry.endNanos() == QueryEntry.PENDING_END;
+        return !entry.hasOutput() && entry.awaitsEnd();
     }
 
     private static boolean succeedsWriterIn(Catalog catalog, QueryEntry entry, int dataflowId) {

@@ -27,7 +27,7 @@ public record QueryProgress(Catalog catalog, QueryEntry entry, DataflowProgress 
         if (isIsolated()) {
             return "isolated";
         }
-        if (entry.suspension() != null) {
+        if (entry.isSuspended()) {
             return hasFailed() ? "failed" : "suspended";
         }
         return isCatchingUp() ? "catching-up" : StatusViews.formatConstant(progress.getState());
@@ -51,7 +51,7 @@ public record QueryProgress(Catalog catalog, QueryEntry entry, DataflowProgress 
     Stream<String> describeMissingResults() {
         int queryId = entry.query().id();
         Optional<String> firstWindow = FirstWindow.findDelayed(entry.query())
-                .filter(first -> entry.suspension() == null
+                .filter(first -> !entry.isSuspended()
                         && Math.max(progress.getCommittedNanos(), entry.outputStartNanos()) < first.endNanos())
                 .filter(_ -> progress.getCommittedNanos() != Long.MIN_VALUE)
                 .map(FirstWindow::explainDelay);
@@ -98,7 +98,7 @@ public record QueryProgress(Catalog catalog, QueryEntry entry, DataflowProgress 
     /** Returns true if the query has left the shared dataflow because of its cost, and nothing else holds its output. */
     boolean isIsolated() {
         return catalog.findIsolation(entry).isPresent()
-                && (entry.suspension() != null
+                && (entry.isSuspended()
                         || switch (progress.getState()) {
                             case STARTING, RUNNING, STALLED -> true;
                             case RECOVERING, FAILING, FAILED -> false;
@@ -121,13 +121,13 @@ public record QueryProgress(Catalog catalog, QueryEntry entry, DataflowProgress 
 
     /** The output of a suspended query has ended, although its dataflow continues. */
     long getCommittedNanos() {
-        return Math.min(progress.getCommittedNanos(), entry.suspension() == null ? Long.MAX_VALUE : entry.endNanos());
+        return Math.min(progress.getCommittedNanos(), entry.isSuspended() ? entry.endNanos() : Long.MAX_VALUE);
     }
 
     /** Returns null for a suspended query, whose output does not follow that of its dataflow. */
     @Nullable
     Long computeLatencyMillis() {
-        return entry.suspension() == null ? progress.computeLatencyMillis() : null;
+        return entry.isSuspended() ? null : progress.computeLatencyMillis();
     }
 
     /** Returns {@code prefix} and the reason of a failure or suspension, with the statement that ends it. */
@@ -155,7 +155,7 @@ public record QueryProgress(Catalog catalog, QueryEntry entry, DataflowProgress 
         if (isIsolated()) {
             return describeIsolation();
         }
-        if (entry.suspension() != null) {
+        if (entry.isSuspended()) {
             String time = entry.hasOutput()
                     ? "at " + StatusViews.formatTime(entry.endNanos(), "the beginning")
                     : "before the new definition applied";

@@ -167,7 +167,7 @@ public record StatusViews(Catalog catalog, ReadAccess access, ClusterStatus stat
     /** Returns a problem for each dataflow whose queries run, but catch up or are far behind the clock. */
     public List<Problem> listDelays() {
         Map<Integer, List<QueryProgress>> queriesByDataflow = listQueryProgress().stream()
-                .filter(query -> query.entry().suspension() == null)
+                .filter(query -> !query.entry().isSuspended())
                 .collect(Collectors.groupingBy(query -> query.entry().dataflowId(), TreeMap::new, Collectors.toList()));
         List<Problem> problems = new ArrayList<>();
         for (List<QueryProgress> queries : queriesByDataflow.values()) {

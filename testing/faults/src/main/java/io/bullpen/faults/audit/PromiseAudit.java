@@ -207,7 +207,7 @@ public final class PromiseAudit {
                 "5 recovery",
                 "no query has failed or is suspended",
                 run.catalogHistory().catalog().queries().values().stream()
-                        .filter(entry -> entry.suspension() != null)
+                        .filter(entry -> entry.isSuspended())
                         .map(entry -> entry.query().name() + ": " + entry.suspension())
                         .toList());
     }

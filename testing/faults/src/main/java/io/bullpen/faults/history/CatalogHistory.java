@@ -5,6 +5,7 @@ import io.bullpen.catalog.CatalogLog;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.PlanEntry;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryState.Event;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.environment.log.LogService;
@@ -83,7 +84,7 @@ public record CatalogHistory(
                 .map(QueryEntry::topic)
                 .collect(Collectors.toSet());
         queries.replaceAll((id, entry) -> !next.queries().containsKey(id) && currentTopics.contains(entry.topic())
-                ? entry.withEnd(entry.query().startNanos(), null)
+                ? entry.applyEvent(new Event.End(entry.query().startNanos()))
                 : entry);
     }
 

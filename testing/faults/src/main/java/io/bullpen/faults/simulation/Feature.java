@@ -95,7 +95,7 @@ public enum Feature {
             case SAVED_STATE ->
                 catalog.queries().values().stream()
                         .anyMatch(entry -> entry.transfer().source() != null);
-            case SUSPENSION -> catalog.queries().values().stream().anyMatch(entry -> entry.suspension() != null);
+            case SUSPENSION -> catalog.queries().values().stream().anyMatch(entry -> entry.isSuspended());
             case WORKER_STATE_LIMIT ->
                 catalog.queries().values().stream()
                         .anyMatch(entry -> String.valueOf(entry.suspension()).startsWith("worker "));
@@ -143,7 +143,7 @@ public enum Feature {
                                 dataflow.proposeGeneration().writers().first() > 0);
             case ISOLATED_QUERY ->
                 catalog.queries().values().stream()
-                        .anyMatch(entry -> entry.suspension() == null
+                        .anyMatch(entry -> !entry.isSuspended()
                                 && catalog.findIsolation(entry).isPresent());
             case RESUMED_SHARDS -> streamResumptions(catalog).findAny().isPresent();
             case RESTORED_BESIDE_RESUMED_SHARDS ->

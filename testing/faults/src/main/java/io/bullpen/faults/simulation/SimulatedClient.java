@@ -299,7 +299,7 @@ final class SimulatedClient {
                 .get(random.nextInt(3));
         cluster.findLeader().stream()
                 .flatMap(leader -> leader.getCatalog().queries().values().stream())
-                .filter(entry -> entry.suspension() != null)
+                .filter(entry -> entry.isSuspended())
                 .forEach(entry -> expectAnswer(
                         cluster.executeStatement("ALTER QUERY " + entry.query().name() + " RESUME" + options),
                         () -> {}));

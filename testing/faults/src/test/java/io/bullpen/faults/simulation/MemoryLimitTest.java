@@ -84,11 +84,11 @@ class MemoryLimitTest extends MemoryLimitFixture implements ClusterInternals {
         runFeed(5000);
         appendKeys(3000, 1000);
         runFeed(5000);
-        assertThat(getCatalog().queries().values()).allMatch(entry -> entry.suspension() == null);
+        assertThat(getCatalog().queries().values()).allMatch(entry -> !entry.isSuspended());
 
         cluster.getProcess("second").kill();
         runFeed(10_000);
-        assertThat(getCatalog().queries().values()).anyMatch(entry -> entry.suspension() != null);
+        assertThat(getCatalog().queries().values()).anyMatch(entry -> entry.isSuspended());
         cluster.getProcess("coordinator").kill();
         cluster.restartNode("coordinator");
         cluster.startWorker("second", 2);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryState.Event;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.OffsetRange;
@@ -145,7 +146,7 @@ class PromiseAuditTest extends ClusterFixture implements ClusterInternals {
         long endNanos = TimeUnit.MILLISECONDS.toNanos(endMillis + 1000);
         simulator.awaitResult(cluster.findLeader()
                 .orElseThrow()
-                .recordChanges(_ -> List.of(entry.withEnd(endNanos, "an operator failed"))));
+                .recordChanges(_ -> List.of(entry.applyEvent(new Event.Interrupt(endNanos, "an operator failed")))));
 
         assertThat(listFailedChecks(RESULTS, _ -> {})).containsExactly("5 recovery");
     }

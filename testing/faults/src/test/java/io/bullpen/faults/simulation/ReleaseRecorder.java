@@ -244,8 +244,7 @@ final class ReleaseRecorder {
                         namespace.getArchiveTopic(id))));
         Map<LogPartition, Long> replayOffsets = new HashMap<>();
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
-            boolean suspended =
-                    catalog.listQueries(dataflow.id()).stream().anyMatch(query -> query.suspension() != null);
+            boolean suspended = catalog.listQueries(dataflow.id()).stream().anyMatch(query -> query.isSuspended());
             Generation.Recovery recovery = simulator.awaitResult(PositionLog.readRecovery(
                     client, namespace, dataflow.id(), dataflow.proposeGeneration(), List.of()));
             for (DataflowInput input : dataflow.listInputs()) {

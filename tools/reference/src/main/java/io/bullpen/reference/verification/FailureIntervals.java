@@ -5,6 +5,7 @@ import io.bullpen.catalog.CutTimes;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.QueryLineage;
+import io.bullpen.catalog.QueryState.Event;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.reference.expression.TimeValues;
 import java.time.Instant;
@@ -68,7 +69,8 @@ record FailureIntervals(Catalog catalog) {
             long endNanos = Math.min(
                     failure.computeEndNanos(),
                     intermediate.map(Map.Entry::getValue).orElse(Long.MAX_VALUE));
-            versions.add(version.get().withOutputStart(startNanos).withEnd(endNanos, null));
+            versions.add(
+                    version.get().applyEvent(new Event.TakeOutput(startNanos)).applyEvent(new Event.End(endNanos)));
             startNanos = endNanos;
         }
         return versions;

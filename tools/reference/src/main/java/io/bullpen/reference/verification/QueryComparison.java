@@ -2,6 +2,7 @@ package io.bullpen.reference.verification;
 
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
+import io.bullpen.catalog.QueryState.Event;
 import io.bullpen.data.Position;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.reference.encoding.ResultPartitioner;
@@ -76,8 +77,8 @@ final class QueryComparison {
         partialStartTimes.put(id, writer.endNanos());
         extendedVersions.put(
                 id,
-                writer.withEnd(
-                        Math.clamp(failure.plannedEndNanos(), writer.endNanos(), failure.computeEndNanos()), null));
+                writer.applyEvent(new Event.End(
+                        Math.clamp(failure.plannedEndNanos(), writer.endNanos(), failure.computeEndNanos()))));
         for (QueryEntry version : FailureIntervals.listInterruptedVersions(query, failure, writer.endNanos())) {
             partialFailures.put(version.query().id(), failure);
             extendedVersions.putLast(version.query().id(), version);

@@ -75,7 +75,7 @@ public record QueryVersions(List<QueryEntry> entries) {
     }
 
     boolean isRunning() {
-        return getNewest().endNanos() == QueryEntry.NO_END;
+        return getNewest().isActive();
     }
 
     boolean isDropped() {

@@ -68,7 +68,7 @@ final class SideOutputComparison {
         late.retainKeys(SideRecords.createSourceFilter(this::admitRecord));
         rejected.retainKeys(SideRecords.createSourceFilter(this::admitRecord));
         boolean running = catalog.queries().values().stream()
-                .anyMatch(entry -> entry.endNanos() == QueryEntry.NO_END
+                .anyMatch(entry -> entry.isActive()
                         && DataflowInput.listInputs(entry.query().plan()).equals(inputs));
         for (int partition = 0; partition < scannedRanges.size(); partition++) {
             long firstOffset = new RecordedGaps(catalog).findFirstCoveredOffset(table, partition);

@@ -7,6 +7,7 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
+import io.bullpen.catalog.QueryState.Event;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
@@ -132,7 +133,7 @@ class OutputVerifierTest {
         input.getCatalog()
                 .queries()
                 .values()
-                .forEach(entry -> input.applyChange(entry.withEnd(1_000_000_000, "limit")));
+                .forEach(entry -> input.applyChange(entry.applyEvent(new Event.Interrupt(1_000_000_000, "limit"))));
         commitRows("prices", "9 10 11 12");
         commitSideRecord("bullpen.errors");
         assertFailure(VerificationOptions.IN_MEMORY, "bullpen.late.trades", "is missing");
@@ -286,7 +287,7 @@ class OutputVerifierTest {
                                 && entry.isCurrent()
                                 && entry.query().name().startsWith("lagging"))
                         .findFirst()
-                        .ifPresent(entry -> input.applyChange(entry.withEnd(500_000_000, null))));
+                        .ifPresent(entry -> input.applyChange(entry.applyEvent(new Event.End(500_000_000)))));
 
         VerificationReport report = new OutputVerifier(
                         store, input::getCatalog, Namespace.DEFAULT, VerificationOptions.IN_MEMORY, () -> false)
@@ -333,7 +334,7 @@ class OutputVerifierTest {
     void ignoresTheOffsetsOfAGapInATopicThatWasDeletedAfterIt() {
         input.applyChange(new SourceGap(
                 "trades", "lost", 0, 0, Map.of(1, List.of(2L, 0L)), Map.of(), List.of(0L, 0L), false, List.of()));
-        input.applyChange(input.getCatalog().queries().get(1).withEnd(0, null));
+        input.applyChange(input.getCatalog().queries().get(1).applyEvent(new Event.End(0)));
         recordDeletion(/* completePartition= */ -1, /* lastVersionId= */ 1);
         input.addQuery("prices", PRICES, 0, QueryEntry.NO_END);
         commitOutput("9 10 11 12");
