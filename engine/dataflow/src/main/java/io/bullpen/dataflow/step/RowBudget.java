@@ -14,6 +14,9 @@ public final class RowBudget {
     private static final int MAX_GROWTH = 16;
     private static final int MAX_INITIAL_ROWS = 4096;
 
+    /** Several steps start before the first has finished, and at the initial budget they would fall behind a live feed. */
+    private static final int START_GROWTH = 4;
+
     /** On a saturated network, a step that waits longer would delay commits by as much, and gain nothing. */
     private static final long MAX_WAIT_MILLIS = 3000;
 
@@ -40,7 +43,7 @@ public final class RowBudget {
         this.waitMillis = waitMillis;
         this.settings = settings;
         currentRows = getInitialRows(settings);
-        targetRows = currentRows;
+        targetRows = catchesUp ? currentRows : Math.min(START_GROWTH * currentRows, settings.maxStepRows());
     }
 
     public static int getInitialRows(TaskSettings settings) {

@@ -69,7 +69,7 @@ public record PlanAdapter(
         return samples.findRecentRows(dataflow.id(), stream.table())
                 .filter(rows -> KeySplitChooser.hasEnoughSamples(rows, shardCount))
                 .flatMap(rows -> costCache
-                        .findCosts(catalog, dataflow)
+                        .findInformedCosts(catalog, dataflow)
                         .map(costs -> KeySplitChooser.chooseSplits(
                                 costs,
                                 rows,

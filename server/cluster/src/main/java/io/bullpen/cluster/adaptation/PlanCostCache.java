@@ -3,6 +3,7 @@ package io.bullpen.cluster.adaptation;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.environment.Scope;
 import io.bullpen.plan.physical.PlanChoices;
@@ -14,6 +15,7 @@ import io.bullpen.planner.skew.PlanCosts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -27,7 +29,6 @@ public final class PlanCostCache {
     /** Limits the planning time while queries are created one after another. */
     private static final int MIN_AGE_MILLIS = 2000;
 
-    private static final int MAX_AGE_WITHOUT_SAMPLE_MILLIS = 10_000;
     private static final int MAX_AGE_MILLIS = 60_000;
 
     private final ClusterControl control;
@@ -41,6 +42,7 @@ public final class PlanCostCache {
         @Nullable
         PlanCosts costs;
 
+        boolean sampled;
         long earliestRefreshMillis = Long.MIN_VALUE;
         long latestRefreshMillis = Long.MIN_VALUE;
     }
@@ -62,8 +64,8 @@ public final class PlanCostCache {
                 .map(QueryEntry::query)
                 .map(catalog.getPlan(dataflow.id()).getLatest().choices()::applyTo)
                 .toList();
-        if (term.getElapsedMillis()
-                >= (queries.equals(entry.queries) ? entry.latestRefreshMillis : entry.earliestRefreshMillis)) {
+        boolean current = queries.equals(entry.queries) && !missesSample(catalog, dataflow, entry);
+        if (term.getElapsedMillis() >= (current ? entry.latestRefreshMillis : entry.earliestRefreshMillis)) {
             entry.queries = queries;
             entry.earliestRefreshMillis = Long.MAX_VALUE;
             entry.latestRefreshMillis = Long.MAX_VALUE;
@@ -71,27 +73,45 @@ public final class PlanCostCache {
                     CompletableFuture.supplyAsync(() -> estimateCosts(catalog, dataflow, queries), planningThread),
                     estimate -> {
                         entry.costs = estimate.costs();
-                        scheduleRefresh(entry, estimate.sampled() ? MAX_AGE_MILLIS : MAX_AGE_WITHOUT_SAMPLE_MILLIS);
+                        entry.sampled = estimate.sampled();
+                        scheduleRefresh(entry);
                     },
                     failure -> {
                         LOGGER.warn(
                                 "The costs of dataflow {} were not estimated: {}", dataflow.id(), failure.toString());
-                        scheduleRefresh(entry, MAX_AGE_MILLIS);
+                        scheduleRefresh(entry);
                     });
         }
         return Optional.ofNullable(entry.costs);
     }
 
-    private void scheduleRefresh(Entry entry, int maxAgeMillis) {
+    /** Is {@link #findCosts}, but returns no costs from assumed statistics once there is a sample. */
+    Optional<PlanCosts> findInformedCosts(Catalog catalog, DataflowEntry dataflow) {
+        return findCosts(catalog, dataflow)
+                .filter(_ ->
+                        !missesSample(catalog, dataflow, Objects.requireNonNull(entriesByDataflow.get(dataflow.id()))));
+    }
+
+    private boolean missesSample(Catalog catalog, DataflowEntry dataflow, Entry entry) {
+        return !entry.sampled && hasSample(catalog, dataflow);
+    }
+
+    private boolean hasSample(Catalog catalog, DataflowEntry dataflow) {
+        StreamEntry stream = control.getStatistics().findBusiestStream(catalog, dataflow);
+        return control.getStatistics().findSample(stream, Long.MIN_VALUE).isPresent();
+    }
+
+    private void scheduleRefresh(Entry entry) {
         entry.earliestRefreshMillis = term.getElapsedMillis() + MIN_AGE_MILLIS;
-        entry.latestRefreshMillis = term.getElapsedMillis() + maxAgeMillis;
+        entry.latestRefreshMillis = term.getElapsedMillis() + MAX_AGE_MILLIS;
     }
 
     private Estimate estimateCosts(Catalog catalog, DataflowEntry dataflow, List<StandingQuery> queries) {
+        boolean sampled = hasSample(catalog, dataflow);
         StreamTable table =
                 control.getStatistics().findBusiestStream(catalog, dataflow).table();
         StreamStatistics statistics = control.getStatistics().analyzeStream(catalog, table.name(), control.getStatus());
         var context = new PlanningContext(table, queries, PlanChoices.NONE, statistics);
-        return new Estimate(PlanCosts.estimateCosts(context), statistics.sampledRowCount() > 0);
+        return new Estimate(PlanCosts.estimateCosts(context), sampled);
     }
 }

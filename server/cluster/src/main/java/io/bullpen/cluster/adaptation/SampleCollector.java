@@ -69,6 +69,17 @@ public final class SampleCollector {
                 changedSources.add(source);
             }
         });
+        // The first key splits wait for a table's first sample.
+        Catalog current = catalog.get();
+        if (changedSources.stream()
+                .anyMatch(source -> Optional.ofNullable(current.dataflows().get(source.dataflowId()))
+                                .filter(DataflowEntry::primary)
+                                .isPresent()
+                        && statistics
+                                .findSample(current.getStream(source.table()), Long.MIN_VALUE)
+                                .isEmpty())) {
+            publishSamples();
+        }
     }
 
     private void publishSamples() {
