@@ -51,6 +51,18 @@ testPage("plan of a join has its inputs side by side", "queries/quoted", async (
   await waitForText(page, "pre", "Assumptions: costs are estimates");
 });
 
+testPage("the phases of the latency add up to its total", "latency", async (page) => {
+  await waitForText(page, "tr", /^total[1-9]/);
+  const texts = await page.locator("table").first().locator("td.number").allTextContents();
+  const [total, ...phases] = texts.map((text) => Number(text.replaceAll(",", ""))).reverse();
+  assert.equal(phases.length, 5);
+  assert.equal(
+    phases.reduce((sum, millis) => sum + millis),
+    total,
+  );
+  await waitForText(page, "tr", /^Slowest broker.+:\d+ \(\d+ ms/);
+});
+
 testPage("workers are listed", "workers", async (page) => {
   await waitForText(page, "tbody .badge", "active");
   await waitForText(page, ".chart text", "#");

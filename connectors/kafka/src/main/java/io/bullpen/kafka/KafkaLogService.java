@@ -3,6 +3,7 @@ package io.bullpen.kafka;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.lz4.CompressionPolicy;
 import io.bullpen.environment.Futures;
+import io.bullpen.environment.log.BrokerDelay;
 import io.bullpen.environment.log.FencingResult;
 import io.bullpen.environment.log.LogAppender;
 import io.bullpen.environment.log.LogException;
@@ -351,6 +352,11 @@ public final class KafkaLogService implements LogService {
     @Override
     public boolean isRequestQuotaExceeded() {
         return health.isRequestQuotaExceeded();
+    }
+
+    @Override
+    public Optional<BrokerDelay> findSlowestBroker() {
+        return health.getDelays().findSlowest();
     }
 
     @Override

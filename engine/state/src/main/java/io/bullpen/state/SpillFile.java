@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ public final class SpillFile {
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
     private final DiskAccount disk;
+    private final LongAdder readCount = new LongAdder();
     private final NavigableMap<Long, Gap> gapsByOffset = new TreeMap<>();
     private final NavigableSet<Gap> gapsByLength =
             new TreeSet<>(Comparator.comparingLong(Gap::length).thenComparingLong(Gap::offset));
@@ -42,6 +44,10 @@ public final class SpillFile {
 
     public DiskAccount getDisk() {
         return disk;
+    }
+
+    public long countReads() {
+        return readCount.sum();
     }
 
     public synchronized long getUsedBytes() {
@@ -75,6 +81,7 @@ public final class SpillFile {
     }
 
     void readBytes(long offset, ByteBuffer target) throws IOException {
+        readCount.increment();
         FileChannel opened = channel;
         FileChannel source = opened == null ? openChannel() : opened;
         for (int done = 0; done < target.remaining(); ) {

@@ -149,9 +149,10 @@ class ConsoleBrowserTest {
 
     @Test
     @Order(4)
-    void exportsEveryMetricOfAlertRules() throws IOException {
+    void exportsEveryMetricOfTheAlertRulesAndTheDashboard() throws IOException {
         List<String> expectedNames = Pattern.compile("bullpen_\\w+")
-                .matcher(Files.readString(Path.of("../../dist/monitoring/alerts.yml")))
+                .matcher(Files.readString(Path.of("../../dist/monitoring/alerts.yml"))
+                        + Files.readString(Path.of("../../dist/monitoring/dashboard.json")))
                 .results()
                 .map(MatchResult::group)
                 .toList();

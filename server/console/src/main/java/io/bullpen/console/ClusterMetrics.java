@@ -9,11 +9,14 @@ import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.ReplayMark;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.control.QueryFigures;
+import io.bullpen.dataflow.protocol.LatencyParts;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.environment.log.LogService;
 import io.bullpen.environment.log.OffsetRange;
+import io.bullpen.session.status.DataflowPerformance;
 import io.bullpen.session.status.DataflowProgress;
 import io.bullpen.session.status.QueryProgress;
 import io.bullpen.session.status.StatusViews;
@@ -27,6 +30,8 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +49,18 @@ final class ClusterMetrics {
             TaskMetric.ACCEPTED_RECORDS, RecordCounts::accepted,
             TaskMetric.LATE_RECORDS, RecordCounts::late,
             TaskMetric.REJECTED_RECORDS, RecordCounts::rejected);
+
+    private static final Map<String, ToLongFunction<LatencyParts>> LATENCY_PHASES = Map.of(
+            "source",
+            LatencyParts::sourceMillis,
+            "watermark",
+            LatencyParts::watermarkMillis,
+            "compute",
+            LatencyParts::computeMillis,
+            "exchange",
+            LatencyParts::exchangeMillis,
+            "commit",
+            LatencyParts::commitMillis);
 
     private final Map<String, GaugeSnapshot.Builder> gauges = new TreeMap<>();
     private final Map<String, CounterSnapshot.Builder> counters = new TreeMap<>();
@@ -79,6 +96,21 @@ final class ClusterMetrics {
     }
 
     private void addWorkers() {
+        status.workers().stream()
+                .filter(worker -> worker.state() != ClusterStatus.State.FAILED)
+                .forEach(worker -> {
+                    Labels labels = Labels.of("worker", worker.id());
+                    addGauge(
+                            "worker_busy_ratio",
+                            "The part of the time in which the busiest thread had work.",
+                            labels,
+                            worker.performance().utilization());
+                    addGauge(
+                            "worker_speed_ratio",
+                            "The speed relative to the median worker.",
+                            labels,
+                            worker.performance().relativeSpeed());
+                });
         for (ClusterStatus.State state : ClusterStatus.State.values()) {
             long count = status.workers().stream()
                     .filter(worker -> worker.state() == state)
@@ -135,6 +167,7 @@ final class ClusterMetrics {
             Labels labels = createLabels(dataflow, String.join(",", dataflow.listTables()));
             DataflowProgress progress = DataflowProgress.of(dataflow, status);
             addProgress(labels, progress);
+            addPerformance(labels, new DataflowPerformance(progress));
             addQueries(labels, progress);
             for (TaskStatus task : progress.tasks()) {
                 addTask(labels, task);
@@ -188,6 +221,33 @@ final class ClusterMetrics {
         }
     }
 
+    private void addPerformance(Labels labels, DataflowPerformance performance) {
+        performance
+                .computeLatency()
+                .ifPresent(latency -> LATENCY_PHASES.forEach((phase, millis) -> addGauge(
+                        "latency_seconds",
+                        "One phase of the mean latency of the last 5 s.",
+                        labels.add("phase", phase),
+                        millis.applyAsLong(latency) / 1e3)));
+        addGauge(
+                "records_per_second",
+                "The records that were read in the last 20 s.",
+                labels,
+                performance.computeRecordsPerSecond());
+        addGauge(
+                "max_records_per_second",
+                "The estimated rate that the workers would hold, or NaN.",
+                labels,
+                Objects.requireNonNullElse(performance.estimateMaxRate(catalog), Double.NaN));
+        performance
+                .findSlowestBroker()
+                .ifPresent(broker -> addGauge(
+                        "slowest_broker_seconds",
+                        "The longest recent fetch or write.",
+                        labels.add("broker", broker.address()),
+                        broker.delayMillis() / 1e3));
+    }
+
     private void addQueries(Labels labels, DataflowProgress progress) {
         for (QueryEntry entry : catalog.listQueries(progress.dataflow().id())) {
             if (entry.isCurrent()) {
@@ -207,11 +267,19 @@ final class ClusterMetrics {
                         "1 for the state that SHOW QUERIES lists.",
                         queryLabels.add("state", new QueryProgress(catalog, entry, progress).formatState()),
                         1);
+                Optional.ofNullable(status.figuresByQuery()
+                                .getOrDefault(entry.query().id(), QueryFigures.UNKNOWN)
+                                .cpuPercent())
+                        .ifPresent(percent -> addGauge(
+                                "query_cpu_ratio",
+                                "The query's part of the busy time of all tasks.",
+                                queryLabels,
+                                percent / 100));
                 addGauge(
                         "query_suspended",
                         "1 if the query has exceeded a limit.",
                         queryLabels,
-                        entry.isSuspended() ? 1 : 0);
+                        entry.isSuspended() && catalog.findIsolation(entry).isEmpty() ? 1 : 0);
             }
         }
     }
@@ -249,6 +317,11 @@ final class ClusterMetrics {
                 addCounter(name, help, taskLabels, value);
             }
         }
+        addGauge(
+                "task_page_reads_per_second",
+                "The pages that were read from disk in the last 5 s.",
+                taskLabels,
+                task.performance().pageReadsPerSecond());
         TaskStatus.CheckpointStatus checkpoint = task.lastCheckpoint();
         if (checkpoint != null) {
             addGauge(

@@ -21,6 +21,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.dataflow.protocol.QueryDiagnostics;
 import io.bullpen.dataflow.protocol.RecentOutcomes;
+import io.bullpen.dataflow.protocol.TaskPerformance;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.protocol.WriterStatus;
 import io.bullpen.environment.log.LogException;
@@ -243,7 +244,8 @@ class ConsoleServerTest {
                 null,
                 QueryDiagnostics.EMPTY,
                 null,
-                WriterStatus.INITIAL);
+                WriterStatus.INITIAL,
+                TaskPerformance.UNKNOWN);
         cluster.status = new ClusterStatus(List.of(new ClusterStatus.WorkerStatus(
                 "worker", "address", 1, ClusterStatus.State.ACTIVE, false, 0, List.of(task))));
         startServer(createEngine(), null);

@@ -9,6 +9,7 @@ import io.bullpen.catalog.RowCounts;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.dataflow.protocol.QueryDiagnostics;
 import io.bullpen.dataflow.protocol.RecentOutcomes;
+import io.bullpen.dataflow.protocol.TaskPerformance;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.protocol.WriterStatus;
 import io.bullpen.session.status.DataflowProgress;
@@ -87,7 +88,8 @@ class RateHistoryTest {
                 null,
                 QueryDiagnostics.EMPTY,
                 null,
-                WriterStatus.INITIAL);
+                WriterStatus.INITIAL,
+                TaskPerformance.UNKNOWN);
         return new DataflowProgress(
                 new DataflowEntry(dataflowId, new QueryGroup(List.of("events"), dataflowId), 0, List.of(), true),
                 List.of(task),

@@ -85,7 +85,7 @@ final class ReadCommands {
                 .or(() -> settings.findView(statement.subject()))
                 .orElseThrow(() -> new QueryException(
                         SqlState.UNDEFINED_OBJECT,
-                        "cannot show \"%s\"; use SHOW TABLES, QUERIES, INDEXES, VIEWS, FUNCTIONS, WORKERS, WATERMARKS, TASKS, STEPS, THREADS, USERS, ROLES, GRANTS, HISTORY, or ALL for the settings"
+                        "cannot show \"%s\"; use SHOW TABLES, QUERIES, LATENCY, INDEXES, VIEWS, FUNCTIONS, WORKERS, WATERMARKS, TASKS, STEPS, THREADS, USERS, ROLES, GRANTS, HISTORY, or ALL for the settings"
                                 .formatted(statement.subject()))));
     }
 

@@ -8,7 +8,7 @@ import java.util.Set;
 /** What a session with {@code local_reads} can do on a standby, which has the catalog and the topics, but no reports of the workers. */
 final class StandbyReads {
     private static final Set<String> LEADER_LISTS =
-            Set.of("queries", "workers", "watermarks", "tasks", "steps", "threads");
+            Set.of("queries", "latency", "workers", "watermarks", "tasks", "steps", "threads");
 
     private StandbyReads() {}
 

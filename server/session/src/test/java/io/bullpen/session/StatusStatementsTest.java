@@ -13,6 +13,7 @@ import io.bullpen.data.Position;
 import io.bullpen.dataflow.protocol.QueryDiagnostics;
 import io.bullpen.dataflow.protocol.RecentOutcomes;
 import io.bullpen.dataflow.protocol.TaskMetric;
+import io.bullpen.dataflow.protocol.TaskPerformance;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.protocol.WriterStatus;
 import java.util.List;
@@ -148,7 +149,8 @@ class StatusStatementsTest extends SessionFixture {
                 null,
                 QueryDiagnostics.EMPTY,
                 null,
-                WriterStatus.INITIAL);
+                WriterStatus.INITIAL,
+                TaskPerformance.UNKNOWN);
         control.status = new ClusterStatus(List.of(new ClusterStatus.WorkerStatus(
                         "w1", "host:1", 1, ClusterStatus.State.ACTIVE, false, 20, List.of(task))))
                 .withFigures(

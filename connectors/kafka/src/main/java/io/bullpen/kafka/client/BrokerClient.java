@@ -1,6 +1,7 @@
 package io.bullpen.kafka.client;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -105,6 +106,7 @@ public final class BrokerClient implements AutoCloseable {
                     .add(call);
         }
         long startMillis = MonotonicTime.INSTANCE.hiResClockMs();
+        List<BrokerCall> waitingCalls = new ArrayList<>(calls);
         while (true) {
             checkOpen();
             long now = MonotonicTime.INSTANCE.milliseconds();
@@ -115,6 +117,7 @@ public final class BrokerClient implements AutoCloseable {
                 }
                 timeoutMillis = Math.min(timeoutMillis, sendCalls(entry.getKey(), entry.getValue(), now));
             }
+            recordWaits(waitingCalls, startMillis);
             if (calls.stream().allMatch(BrokerCall::isDone)) {
                 calls.forEach(health::recordOutcome);
                 timeoutDoublingCount += calls.stream().anyMatch(BrokerCall::isSlow) ? 1 : 0;
@@ -207,6 +210,18 @@ public final class BrokerClient implements AutoCloseable {
     public void close() {
         network.close();
         metrics.close();
+    }
+
+    /** Removes the calls that have ended, whose brokers are not the cause of any later wait. */
+    private void recordWaits(List<BrokerCall> waitingCalls, long startMillis) {
+        long nowMillis = MonotonicTime.INSTANCE.hiResClockMs();
+        for (BrokerCall call : waitingCalls) {
+            if (call.isDone() || nowMillis - startMillis >= TIMEOUT_CHECK_MILLIS) {
+                health.getDelays()
+                        .recordWait(call.getAddress(), call.getRequest().apiKey(), nowMillis - startMillis, nowMillis);
+            }
+        }
+        waitingCalls.removeIf(BrokerCall::isDone);
     }
 
     private void sleepUnlessCancelled(long durationMillis) {

@@ -52,6 +52,7 @@ public final class BrokerHealth {
             Set.of(ApiKeys.PRODUCE, ApiKeys.CREATE_TOPICS, ApiKeys.DELETE_TOPICS);
 
     private final AdminClientConfig configuration;
+    private final BrokerDelays delays = new BrokerDelays();
     private final Map<String, Long> failureExpiryMillisByAddress = new ConcurrentHashMap<>();
     private final Map<String, Node> brokersByAddress = new ConcurrentHashMap<>();
     private final Map<String, Set<String>> membersByReporter = new HashMap<>();
@@ -66,6 +67,10 @@ public final class BrokerHealth {
 
     public BrokerHealth(AdminClientConfig configuration) {
         this.configuration = configuration;
+    }
+
+    public BrokerDelays getDelays() {
+        return delays;
     }
 
     void recordOutcome(BrokerCall call) {

@@ -117,6 +117,11 @@ public interface LogService extends AutoCloseable {
     /** Returns true if a quota on requests has recently delayed this process. While it is exceeded, the log refuses every fetch. */
     boolean isRequestQuotaExceeded();
 
+    /** Returns the broker that has delayed this process most in the last seconds. */
+    default Optional<BrokerDelay> findSlowestBroker() {
+        return Optional.empty();
+    }
+
     /** Returns true if a quota limits reading, so that another reader would slow the others. */
     default boolean isQuotaExceeded() {
         return isFetchQuotaExceeded() || isRequestQuotaExceeded();

@@ -85,6 +85,11 @@ public final class RoutingLogService implements LogService {
     }
 
     @Override
+    public Optional<BrokerDelay> findSlowestBroker() {
+        return home.findSlowestBroker();
+    }
+
+    @Override
     public boolean isFetchQuotaExceeded() {
         return home.isFetchQuotaExceeded()
                 || remotesByAddress.values().stream()

@@ -29,7 +29,8 @@ public record TaskStatus(
         @Nullable CheckpointStatus lastCheckpoint,
         QueryDiagnostics diagnostics,
         @Nullable StandbyStatus standby,
-        WriterStatus writer) {
+        WriterStatus writer,
+        TaskPerformance performance) {
     /** Returns a value that changes when the counters of one of {@code tasks} start again, in another generation or after a promotion. */
     public static int hashIds(List<TaskStatus> tasks) {
         return tasks.stream().map(TaskStatus::toTaskId).toList().hashCode();
@@ -64,7 +65,8 @@ public record TaskStatus(
                 lastCheckpoint,
                 newDiagnostics,
                 standby,
-                newWriter);
+                newWriter,
+                performance);
     }
 
     public long countUnreadRecords() {

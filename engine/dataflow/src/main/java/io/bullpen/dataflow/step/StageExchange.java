@@ -42,6 +42,7 @@ public final class StageExchange {
 
     private long finishedStep;
     private long finishedStepBytes;
+    private long finishedNanos = Long.MIN_VALUE;
 
     /** Takes the input of the stage after the one that a shard has last run in {@code step}, by sending shard. */
     public interface InputReceiver {
@@ -55,6 +56,7 @@ public final class StageExchange {
         /** The output of the stage that the local shards are running, or that is being sent. */
         final List<OutgoingMessages> outgoing = new ArrayList<>();
 
+        final long announcedMillis = scope.getElapsedMillis();
         final StepOutput output = new StepOutput();
         final CompletableFuture<Void> committed = new CompletableFuture<>();
         List<ShuffleMessage> firstRound = List.of();
@@ -120,6 +122,19 @@ public final class StageExchange {
         return history;
     }
 
+    public StepProgress sampleProgress() {
+        if (openSteps.isEmpty()) {
+            return new StepProgress(finishedNanos, finishedNanos, 0, 0, /* exchanging= */ false);
+        }
+        OpenStep oldest = openSteps.firstEntry().getValue();
+        return new StepProgress(
+                openSteps.lastEntry().getValue().announcement.end().timeNanos(),
+                finishedNanos,
+                openSteps.size(),
+                scope.getElapsedMillis() - oldest.announcedMillis,
+                /* exchanging= */ oldest.outgoing.size() == localShardCount);
+    }
+
     public int countOpenSteps() {
         return openSteps.size();
     }
@@ -153,6 +168,7 @@ public final class StageExchange {
                 step != null && step.completeStageCount == Integer.MAX_VALUE;
                 step = openSteps.get(finishedStep + 1)) {
             openSteps.remove(++finishedStep);
+            finishedNanos = step.announcement.end().timeNanos();
             finishedStepBytes = Math.max(step.sentBytes, step.receivedBytes) / localShardCount;
             commitOutput(step);
             progressListener.run();

@@ -69,9 +69,11 @@ final class RunningTask {
     private final StepRecorder recorder;
     private final ProgressReporter reporter;
     private final QueryStopper stopper;
+    private final PerformanceMeter meter;
     private final Consumer<WriterStatus> writerListener;
 
     private WriterEpochs epochs = WriterEpochs.INITIAL;
+    private Catalog latestCatalog = Catalog.EMPTY;
     private List<QueryStop> reportedStops = List.of();
     private long creditedStep;
     private long announcedStep;
@@ -95,6 +97,7 @@ final class RunningTask {
         this.writerListener = writerListener;
         TaskSettings settings = host.getSettings();
         stopper = new QueryStopper(task.id(), scope, settings, taskShards.getResources());
+        meter = new PerformanceMeter(scope);
         links = new TaskLinks(task.id(), task.getGeneration(), host);
         int stepIntervalMillis = settings.computeStepIntervalMillis(task.getTaskCount());
         long maxStepBytes = settings.maxStepBytes() * actors.size();
@@ -178,6 +181,7 @@ final class RunningTask {
         TaskId id = task.id();
         DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(id.dataflowId()));
         boolean active = catalog.isActive(id.dataflowId(), id.generation());
+        latestCatalog = catalog;
         List<QueryStop> recordedStops = stopper.onCatalog(catalog);
         if (active) {
             followIsolation(catalog, Objects.requireNonNull(dataflow.generation()), recordedStops);
@@ -262,6 +266,20 @@ final class RunningTask {
 
     /** Passes a status to {@code receiver} when every shard has answered. */
     void sampleStatus(Consumer<TaskStatus> receiver) {
+        meter.addReading(new PerformanceMeter.Reading(
+                exchange.sampleProgress(),
+                outputFull,
+                readProgressByShard.values().stream()
+                        .mapToLong(read -> read.limit().timeNanos())
+                        .min()
+                        .orElse(Long.MIN_VALUE),
+                sink.getWriterStatus().writtenNanos(),
+                parts.host().getWorkQueue(task.id()).getBusyNanos(),
+                counters.getValue(TaskMetric.ACCEPTED_RECORDS),
+                shards.values().stream()
+                        .mapToLong(actor ->
+                                actor.getPages().getStateStore().getFile().countReads())
+                        .sum()));
         scope.whenDone(submitToShards(Shard::sampleStatus), statuses -> receiver.accept(combineStatuses(statuses)));
     }
 
@@ -289,15 +307,17 @@ final class RunningTask {
         metrics.put(
                 TaskMetric.UNCOMMITTED_BYTES,
                 sink.getUncommittedBytes() + (standbySink == null ? 0 : standbySink.getHeldBytes()));
+        List<TaskStatus.PartitionStatus> partitions = statuses.stream()
+                .flatMap(status -> status.partitions().stream())
+                .toList();
+        meter.onPartitions(partitions, latestCatalog);
         TaskId id = task.id();
         return new TaskStatus(
                 id.dataflowId(),
                 id.generation(),
                 id.index(),
                 getCommittedPosition().timeNanos(),
-                statuses.stream()
-                        .flatMap(status -> status.partitions().stream())
-                        .toList(),
+                partitions,
                 sink.getCommittedRowCounts(),
                 sink.listRecentErrors(),
                 metrics,
@@ -305,7 +325,9 @@ final class RunningTask {
                 QueryDiagnostics.combineShards(
                         statuses.stream().map(ShardStatus::diagnostics).toList()),
                 standbySink == null ? null : standbySink.sampleStatus(),
-                sampleWriterStatus());
+                sampleWriterStatus(),
+                meter.computePerformance(
+                        parts.host().getLog().findSlowestBroker().orElse(null)));
     }
 
     /** The leader reads the last checkpoint when all tasks report the current epoch. */

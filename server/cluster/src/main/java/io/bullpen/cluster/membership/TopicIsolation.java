@@ -12,7 +12,6 @@ import io.bullpen.catalog.WriteFailure;
 import io.bullpen.catalog.WriterEpochs;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.protocol.NodeMessage;
-import io.bullpen.data.Position;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scope;
@@ -255,7 +254,8 @@ final class TopicIsolation {
             return retireWriters(catalog, dataflow, epochs, added).or(() -> restartDataflow(dataflow, epochs, added));
         }
         Checkpoint checkpoint = prepared.recovery().checkpoint();
-        Optional<List<CatalogChange>> adapted = adaptChanges(catalog, changes, checkpoint);
+        Optional<List<CatalogChange>> adapted =
+                adaptChanges(catalog, changes, checkpoint.position().timeNanos());
         if (prepared.error() != null || !failsAllOmitted || adapted.isEmpty()) {
             return restartDataflow(dataflow, epochs, stops);
         }
@@ -270,12 +270,11 @@ final class TopicIsolation {
     }
 
     /**
-     * Returns {@code changes} if each query's state is in {@code checkpoint}. A query that has started since
-     * then saves none, and resumes from the offsets of the checkpoint.
+     * Returns {@code changes} if each query's state is in the checkpoint at {@code checkpointNanos}. A query that has started since
+     * then saves none, and resumes from its start.
      */
     private static Optional<List<CatalogChange>> adaptChanges(
-            Catalog catalog, List<CatalogChange> changes, Checkpoint checkpoint) {
-        long checkpointNanos = checkpoint.position().timeNanos();
+            Catalog catalog, List<CatalogChange> changes, long checkpointNanos) {
         List<CatalogChange> adapted = new ArrayList<>();
         for (CatalogChange change : changes) {
             if (!(change instanceof QueryEntry ended)) {
@@ -291,11 +290,7 @@ final class TopicIsolation {
                 adapted.add(ended);
             } else if (ended.endNanos() == ended.query().startNanos()
                     && ended.transfer().source() == null) {
-                boolean hasCloserPoints = ended.startPoints().isEmpty()
-                        && !checkpoint.position().isAbove(Position.atTime(ended.endNanos()));
-                adapted.add(ended.withStateSavedAtEnd(false)
-                        .withDataflow(
-                                ended.dataflowId(), hasCloserPoints ? checkpoint.replayPoints() : ended.startPoints()));
+                adapted.add(ended.withStateSavedAtEnd(false));
             } else {
                 return Optional.empty();
             }

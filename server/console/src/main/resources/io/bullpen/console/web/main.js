@@ -2,6 +2,7 @@ import { ANSWER_TIMEOUT_SECONDS } from "./api.js";
 import { disposeCharts } from "./charts.js";
 import { createBlock, createElement } from "./dom.js";
 import { openEditor } from "./pages/editor.js";
+import { openLatency } from "./pages/latency.js";
 import { openOverview } from "./pages/overview.js";
 import { openQueries } from "./pages/queries.js";
 import { openSideOutputs } from "./pages/side-outputs.js";
@@ -16,6 +17,7 @@ import { takeAbandonmentNote } from "./script-progress.js";
 const PAGES = [
   { path: "overview", title: "Overview", open: openOverview },
   { path: "queries", title: "Queries", open: openQueries },
+  { path: "latency", title: "Latency", open: openLatency },
   { path: "watermarks", title: "Watermarks", open: openWatermarks },
   { path: "workers", title: "Workers", open: openWorkers },
   { path: "late", title: "Late records", open: openSideOutputs },

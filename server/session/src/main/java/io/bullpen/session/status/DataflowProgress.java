@@ -3,12 +3,15 @@ package io.bullpen.session.status;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.RecordCounts;
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.dataflow.protocol.RecentOutcomes;
+import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.protocol.TaskStatus.PartitionStatus;
+import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.sql.SqlScript;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,6 +39,8 @@ public final class DataflowProgress {
     private @Nullable List<PartitionStatus> partitions;
     private @Nullable State state;
     private @Nullable List<String> exclusions;
+    private @Nullable List<Problem> problems;
+    private @Nullable ReadAccess access;
 
     /** What a dataflow is doing. */
     public enum State {
@@ -57,6 +62,13 @@ public final class DataflowProgress {
 
     public static DataflowProgress of(DataflowEntry dataflow, ClusterStatus status) {
         return new DataflowProgress(dataflow, status.listTasks(dataflow), status);
+    }
+
+    /** Is {@link #of} for a user, whose causes then name the queries that {@code access} permits. */
+    static DataflowProgress forUser(DataflowEntry dataflow, ClusterStatus status, ReadAccess access) {
+        DataflowProgress progress = of(dataflow, status);
+        progress.access = access;
+        return progress;
     }
 
     public DataflowEntry dataflow() {
@@ -106,10 +118,17 @@ public final class DataflowProgress {
 
     /** Returns what stops or delays the output, and what the user can do. */
     Optional<Problem> findProblem() {
+        if (problems == null) {
+            problems = computeProblem().stream().toList();
+        }
+        return problems.stream().findFirst();
+    }
+
+    private Optional<Problem> computeProblem() {
         return switch (getState()) {
             case STARTING, RECOVERING ->
                 Optional.of(new Problem("waiting for workers to start the tasks; see SHOW WORKERS"));
-            case RUNNING -> new StallDiagnosis(this).findSlowWorker();
+            case RUNNING -> new BottleneckDiagnosis(this).explainDelay();
             case STALLED -> status.explainLogOutage().map(Problem::new).or(new StallDiagnosis(this)::explainStall);
             case FAILING ->
                 Optional.ofNullable(status.failuresByDataflow().get(dataflow.id()))
@@ -212,6 +231,22 @@ public final class DataflowProgress {
         return listPartitions().stream()
                 .filter(partition -> partition.watermarkNanos() == watermarkNanos)
                 .toList();
+    }
+
+    long findMaximum(TaskMetric metric) {
+        return tasks.stream()
+                .mapToLong(task -> task.metrics().getOrDefault(metric, 0L))
+                .max()
+                .orElse(0);
+    }
+
+    Optional<DataflowPerformance.QueryShare> findCostliestQuery() {
+        return Optional.ofNullable(access)
+                .flatMap(user -> new DataflowPerformance(this).findCostliestQuery(user.getCatalog()));
+    }
+
+    Optional<String> findVisibleName(QueryEntry entry) {
+        return Optional.of(entry.query().name()).filter(name -> access != null && access.canDescribe(name));
     }
 
     public static long computeLag(PartitionStatus partition) {

@@ -1,7 +1,6 @@
 package io.bullpen.session.status;
 
 import io.bullpen.catalog.RecordCounts;
-import io.bullpen.cluster.control.ClusterStatus.WorkerStatus;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus.PartitionStatus;
 import io.bullpen.sql.SqlScript;
@@ -23,59 +22,43 @@ record StallDiagnosis(DataflowProgress progress) {
 
     private static final int MAX_NAMED_PARTITION_COUNT = 10;
 
-    /** Kafka's answers wait in the queue of a thread that is this busy. */
-    private static final double SATURATED_UTILIZATION = 0.9;
-
-    /** Returns the cause and what the user can do, or nothing while the output advances. */
+    /** Returns the cause and what the user can do, or nothing while the output advances. Busy threads delay Kafka's answers too. */
     Optional<Problem> explainStall() {
+        var bottlenecks = new BottleneckDiagnosis(progress);
         return explainWaiting()
-                .map(problem -> findSlowWorker().or(this::findSaturatedWorker).orElse(problem));
+                .map(problem -> bottlenecks
+                        .findSlowWorker()
+                        .or(bottlenecks::explainSteps)
+                        .orElse(problem));
     }
 
-    /** Names a worker of the dataflow that is slower than the others, which delays the output even if it advances. */
-    Optional<Problem> findSlowWorker() {
-        return progress.status().listWorkers(progress.dataflow()).stream()
-                .filter(worker -> worker.performance().slowness() != null)
-                .min(Comparator.comparingDouble(worker -> worker.performance().relativeSpeed()))
-                .map(StallDiagnosis::explainSlowness);
-    }
-
-    static Problem explainSlowness(WorkerStatus worker) {
-        return new Problem("worker %s at %s %s; check its machine and its network"
-                .formatted(worker.id(), worker.address(), worker.performance().slowness()));
-    }
-
-    private Optional<Problem> findSaturatedWorker() {
-        return progress.status().listWorkers(progress.dataflow()).stream()
-                .max(Comparator.comparingDouble(worker -> worker.performance().utilization()))
-                .filter(worker -> worker.performance().utilization() > SATURATED_UTILIZATION)
-                .map(worker -> new Problem(
-                        "a thread of worker %s is busy all the time%s; see estimated_cpu_percent and state_bytes in SHOW QUERIES, or add workers"
-                                .formatted(
-                                        worker.id(),
-                                        findMaximum(TaskMetric.PAGED_BYTES) > 0
-                                                ? ", and state is paged to disk"
-                                                : "")));
+    /** Returns true if a partition without records holds the watermark, and Kafka has just confirmed that. */
+    boolean isHeldBySilence() {
+        return progress.findMaximum(TaskMetric.FETCH_WAIT_MILLIS) < STALL_THRESHOLD_MILLIS / 2
+                && progress.listBlockingPartitions().stream().anyMatch(StallDiagnosis::isSilent);
     }
 
     /** Returns what the tasks wait for, as they see it. */
     private Optional<Problem> explainWaiting() {
-        long fetchWaitMillis = findMaximum(TaskMetric.FETCH_WAIT_MILLIS);
-        long commitWaitMillis = findMaximum(TaskMetric.COMMIT_WAIT_MILLIS);
+        long fetchWaitMillis = progress.findMaximum(TaskMetric.FETCH_WAIT_MILLIS);
+        long commitWaitMillis = progress.findMaximum(TaskMetric.COMMIT_WAIT_MILLIS);
         Optional<PartitionStatus> stalled = progress.listBlockingPartitions().stream()
                 .filter(partition -> partition.stalledMillis() >= STALL_THRESHOLD_MILLIS)
                 .min(Comparator.comparing(StallDiagnosis::isSilent));
         if (fetchWaitMillis >= (stalled.isPresent() ? STALL_THRESHOLD_MILLIS / 2 : STALL_THRESHOLD_MILLIS)) {
             return Optional.of(new Problem(
-                    "Kafka has not answered a fetch for %s for %d s; check the brokers of its topic, and their quotas"
+                    "Kafka has not answered a fetch for %s for %d s%s; check the brokers of its topic, and their quotas"
                             .formatted(
                                     String.join(" or ", progress.dataflow().listTables()),
-                                    TimeUnit.MILLISECONDS.toSeconds(fetchWaitMillis))));
+                                    TimeUnit.MILLISECONDS.toSeconds(fetchWaitMillis),
+                                    new BottleneckDiagnosis(progress).describeSlowBroker())));
         }
         if (commitWaitMillis >= STALL_THRESHOLD_MILLIS) {
             return Optional.of(new Problem(
-                    "Kafka has not completed a commit of results for %d s; check the brokers, their in-sync replicas and their quotas"
-                            .formatted(TimeUnit.MILLISECONDS.toSeconds(commitWaitMillis))));
+                    "Kafka has not completed a commit of results for %d s%s; check the brokers, their in-sync replicas and their quotas"
+                            .formatted(
+                                    TimeUnit.MILLISECONDS.toSeconds(commitWaitMillis),
+                                    new BottleneckDiagnosis(progress).describeSlowBroker())));
         }
         return stalled.map(partition -> findCause(partition)
                 .map(cause -> new Problem(describeStall(List.of(partition), partition) + " " + cause))
@@ -180,12 +163,5 @@ record StallDiagnosis(DataflowProgress progress) {
                                 .collect(Collectors.joining(", ")),
                         omittedCount > 0 ? " (and %d more)".formatted(omittedCount) : "",
                         partitions.getFirst().table());
-    }
-
-    private long findMaximum(TaskMetric metric) {
-        return progress.tasks().stream()
-                .mapToLong(task -> task.metrics().getOrDefault(metric, 0L))
-                .max()
-                .orElse(0);
     }
 }

@@ -40,6 +40,7 @@ public record StatusViews(Catalog catalog, ReadAccess access, ClusterStatus stat
     private static final Map<String, Function<StatusViews, ResultTable>> VIEWS = Map.ofEntries(
             defineView("tables", StatusViews::listTables),
             defineView("queries", StatusViews::listQueries),
+            defineView("latency", views -> LatencyView.listLatencies(views.listQueryProgress(), views::canSeeCauses)),
             defineView("views", StatusViews::listViews),
             defineView("functions", StatusViews::listFunctions),
             defineView("workers", StatusViews::listWorkers),
@@ -139,7 +140,7 @@ public record StatusViews(Catalog catalog, ReadAccess access, ClusterStatus stat
                                 .formatted(worker.id(), worker.address(), worker.heartbeatAgeMillis() / 1000))));
         status.workers().stream()
                 .filter(worker -> worker.state() == ClusterStatus.State.SLOW)
-                .map(StallDiagnosis::explainSlowness)
+                .map(BottleneckDiagnosis::explainSlowness)
                 .forEach(problems::add);
         Map<String, Problem> problemsByCause = new LinkedHashMap<>();
         Stream.concat(status.explainLogOutage().map(Problem::new).stream(), streamDataflowProblems())
@@ -180,7 +181,7 @@ public record StatusViews(Catalog catalog, ReadAccess access, ClusterStatus stat
             } else if (first.isCatchingUp()) {
                 problems.add(new Problem("%s catching up; %s"
                         .formatted(subject, canSeeCauses(first) ? "it " + first.describeCatchUp() : HIDDEN_CAUSE)));
-            } else {
+            } else if (first.progress().findProblem().isEmpty()) {
                 first.progress()
                         .findDelayMillis(catalog)
                         .ifPresent(millis -> problems.add(new Problem(
@@ -194,7 +195,7 @@ public record StatusViews(Catalog catalog, ReadAccess access, ClusterStatus stat
     private Stream<Problem> streamDataflowProblems() {
         return catalog.dataflows().values().stream()
                 .filter(dataflow -> !dataflow.isSideOutputPass() && access.canReadStreams(dataflow))
-                .map(dataflow -> DataflowProgress.of(dataflow, status))
+                .map(dataflow -> DataflowProgress.forUser(dataflow, status, access))
                 .flatMap(progress -> Stream.concat(
                         progress.findProblem().stream(),
                         progress.describeExcludedRecords().stream().map(Problem::new)));
@@ -221,7 +222,8 @@ public record StatusViews(Catalog catalog, ReadAccess access, ClusterStatus stat
                         entry,
                         progressByDataflow.computeIfAbsent(
                                 entry.dataflowId(),
-                                _ -> DataflowProgress.of(CatalogLookup.getDataflow(catalog, entry), status))))
+                                _ -> DataflowProgress.forUser(
+                                        CatalogLookup.getDataflow(catalog, entry), status, access))))
                 .toList();
     }
 

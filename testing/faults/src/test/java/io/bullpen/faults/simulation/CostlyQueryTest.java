@@ -72,11 +72,7 @@ class CostlyQueryTest extends ClusterFixture implements ClusterInternals {
         execute("CREATE QUERY two AS " + TOTALS);
         runFeed(2000);
 
-        var checkpointPoints = cluster.findLeader()
-                .orElseThrow()
-                .getStatus()
-                .findLatestCheckpoint(getProgress("one").progress().dataflow())
-                .points();
+        var startPoints = getProgress("one").entry().startPoints();
         isolateQuery("one");
         isolateQuery("two");
         runFeedWithCurrentOutput("totals", 5000);
@@ -84,7 +80,7 @@ class CostlyQueryTest extends ClusterFixture implements ClusterInternals {
         assertThat(getCatalog().dataflows()).hasSize(3);
         assertThat(getProgress("one").progress().dataflow().startPoints())
                 .hasSize(2)
-                .isEqualTo(checkpointPoints);
+                .isEqualTo(startPoints);
         assertBothAreExact();
         assertThat(getGenerationNumber()).isOne();
     }

@@ -8,11 +8,13 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.cluster.control.QueryFigures;
 import io.bullpen.cluster.coordinator.Coordinator;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.dataflow.protocol.LatencyParts;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.faults.fixture.ClusterFixture;
 import io.bullpen.lifecycle.access.ReadAccess;
 import io.bullpen.session.SqlEngine;
+import io.bullpen.session.status.DataflowPerformance;
 import io.bullpen.session.status.Problem;
 import io.bullpen.session.status.QueryProgress;
 import io.bullpen.session.status.StatusViews;
@@ -93,6 +95,47 @@ class StatusTest extends ClusterFixture implements ClusterInternals {
 
         assertThat(getState("totals")).isEqualTo("stalled");
         assertReports("totals", "Kafka has not completed a commit");
+    }
+
+    @Test
+    void dividesTheLatencyAmongItsPhases() {
+        runFeed(6000);
+        LatencyParts healthy = getLatency();
+        assertThat(healthy.sumMillis()).isBetween(300L, 1000L);
+        assertThat(healthy.watermarkMillis()).isBetween(200L, 400L);
+    }
+
+    @Test
+    void attributesASlowCommitToItsPhase() {
+        cluster.getProcess("worker").delayCommits("bullpen.output", 1500);
+        runFeed(9000);
+
+        assertThat(getLatency().commitMillis()).isGreaterThan(getLatency().sumMillis() * 8 / 10);
+        assertReports("totals", "ms for a commit of results");
+    }
+
+    @Test
+    void attributesAnUnansweredFetchToTheSource() {
+        cluster.getProcess("worker").delayRequests("events", 20_000);
+        runFeed(7000);
+
+        assertThat(getLatency().sourceMillis()).isGreaterThan(getLatency().sumMillis() * 8 / 10);
+    }
+
+    @Test
+    void attributesASilentPartitionToTheWatermark() {
+        for (int round = 0; round < 70; round++) {
+            appendEvent(0, 0);
+            simulator.runFor(100);
+        }
+
+        assertThat(getLatency().watermarkMillis()).isGreaterThan(getLatency().sumMillis() * 8 / 10);
+    }
+
+    private LatencyParts getLatency() {
+        return new DataflowPerformance(getProgress("totals").progress())
+                .computeLatency()
+                .orElseThrow();
     }
 
     @Test

@@ -37,6 +37,9 @@ public final class StatefulNode implements Operator {
     /** A state below this fraction of a thread's pages is copied if it then shares the key table of other nodes. */
     private static final int COPIED_STATE_DIVISOR = 256;
 
+    /** All queries of a merge wait for the copy, which takes up to 70 ms per MiB before its code is compiled. */
+    private static final long MAX_COPIED_STATE_BYTES = 1 << 20;
+
     private final String id;
     private final KeyedPlan keyedPlan;
     private final KeyedOperator operator;
@@ -285,7 +288,8 @@ public final class StatefulNode implements Operator {
     /** Takes over {@code source}, all of whose keys belong to this shard. */
     private void addCompleteState(OperatorState source) {
         boolean worthCopying = !domain.prefersKeys(source.getStoredKeys())
-                && source.getLiveBytes() < store.getPageShareBytes() / COPIED_STATE_DIVISOR;
+                && source.getLiveBytes()
+                        < Math.min(MAX_COPIED_STATE_BYTES, store.getPageShareBytes() / COPIED_STATE_DIVISOR);
         if (state == null && !worthCopying) {
             StoredKeys keys = memory.getKeyDomains().assignKeys(source.getStoredKeys(), domain);
             source.replaceKeys(keys);

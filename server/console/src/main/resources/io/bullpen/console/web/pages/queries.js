@@ -10,6 +10,7 @@ import {
   updateChildren,
 } from "../dom.js";
 import { createPlanDiagram } from "../plan.js";
+import { createLatencyDetails } from "./latency.js";
 
 const TITLES_BY_COLUMN = {
   name: "Name",
@@ -98,19 +99,22 @@ function compareQueries(leftQuery, rightQuery) {
 function openQuery(name, signal) {
   const status = createBlock("scroll");
   const details = createElement("div");
+  const latency = createElement("div");
   const definition = createElement("pre");
   const plan = createElement("div");
   const link = createEditorLink(`SUBSCRIBE ${quoteIdentifier(name)}`, "Subscribe in the SQL editor");
 
   async function refresh() {
-    const [queries, { sql }, messages] = await Promise.all([
+    const [queries, latencies, { sql }, messages] = await Promise.all([
       fetchView("queries", signal),
+      fetchView("latency", signal),
       fetchJson(`query?${new URLSearchParams({ name })}`, signal),
       Array.fromAsync(executeSql(`EXPLAIN QUERY ${quoteIdentifier(name)}`, signal)),
     ]);
     const matches = queries.filter((query) => query.name === name);
     updateChildren(status, createQueryTable(Object.values(TITLES_BY_COLUMN), matches));
     updateChildren(details, ...matches.flatMap(createDetails));
+    updateChildren(latency, ...latencies.filter((row) => row.name === name).flatMap(createLatencyDetails));
     updateChildren(definition, sql);
     updateChildren(plan, ...createPlanDiagram(messages.flatMap((message) => message.rows ?? []).flat()));
   }
@@ -118,6 +122,7 @@ function openQuery(name, signal) {
   return {
     elements: [
       createCard("Query", status, details),
+      createCard("Latency", latency),
       createCard("Definition", definition, createBlock("toolbar", link)),
       createCard("Plan", plan),
     ],
