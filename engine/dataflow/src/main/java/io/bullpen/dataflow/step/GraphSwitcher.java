@@ -187,7 +187,8 @@ public final class GraphSwitcher {
                 .map(QueryEntry::query)
                 .toList();
         if (!suspended.isEmpty()) {
-            suspended.forEach(query -> store.addQueryState(
+            // A query that was stopped in an empty step has lost its state, which is copied from the checkpoint instead.
+suspended.stream().filter(query -> !stoppedIds.contains(query.id()) || complete.findNewNode(query.id()).isEmpty()).forEach(query -> store.addQueryState(
                     query.id(),
                     start,
                     complete.writeQueryState(StateReuse.listStateIds(query)),

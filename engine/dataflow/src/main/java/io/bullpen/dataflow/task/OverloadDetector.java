@@ -32,6 +32,11 @@ final class OverloadDetector {
     private static final int MAX_WINDOW_SAMPLE_COUNT = 300;
     private static final int SAMPLES_PER_DECISION = 5;
 
+/** Replaces that once the window is full, as it always is during a backlog. */
+private static final int SAMPLES_PER_BACKLOG_DECISION = 50;
+
+private static final int MAX_CHOSEN_COUNT = 2 * StoppedQueries.MAX_COUNT_PER_STOP;
+
     /** A costly query takes at least this many times the mean time of the other queries. */
     private static final int MIN_COST_RATIO = 10;
 
@@ -93,7 +98,7 @@ final class OverloadDetector {
         }
         boolean settled = settledSampleCount != Long.MIN_VALUE;
         if (window.size() < (settled ? lateSampleCount : MAX_WINDOW_SAMPLE_COUNT)
-                || (sampleCount % SAMPLES_PER_DECISION != 0 && window.size() > lateSampleCount)) {
+                || (window.size() > lateSampleCount && sampleCount % (window.size() < MAX_WINDOW_SAMPLE_COUNT ? SAMPLES_PER_DECISION : SAMPLES_PER_BACKLOG_DECISION) != 0)) {
             return Optional.empty();
         }
         Optional<Overload> overload = findOverload(
@@ -116,10 +121,10 @@ final class OverloadDetector {
         Map<Set<Integer>, Integer> countsByQueries = countSamples(stoppedIds);
         double totalCount =
                 countsByQueries.values().stream().mapToInt(count -> count).sum();
-        List<Set<Integer>> candidates = new ArrayList<>(countsByQueries.keySet());
-        candidates.removeIf(ids ->
-                ids.isEmpty() || ids.size() > StoppedQueries.MAX_COUNT_PER_STOP || !stoppableIds.containsAll(ids));
-        candidates.sort(Comparator.comparingDouble(ids -> -sumSamples(countsByQueries, ids) / ids.size()));
+        List<Set<Integer>> candidates = countsByQueries.entrySet().stream()
+.filter(entry -> !entry.getKey().isEmpty() && entry.getKey().size() <= StoppedQueries.MAX_COUNT_PER_STOP && stoppableIds.containsAll(entry.getKey()))
+.sorted(Comparator.comparingDouble(entry -> -(double) entry.getValue() / entry.getKey().size()))
+.limit(MAX_CHOSEN_COUNT).map(Map.Entry::getKey).toList();
         SortedSet<Integer> chosen = new TreeSet<>();
         for (Set<Integer> candidate : candidates) {
             boolean alone = chosen.isEmpty();
@@ -131,7 +136,7 @@ final class OverloadDetector {
                     && savedCount >= MIN_BUSY_THREADS * window.size()
                     && sumSamples(countsByQueries, candidate) / candidate.size()
                             >= MIN_COST_RATIO * (totalCount - savedCount) / otherCount) {
-                return chosen.size() <= 2 * StoppedQueries.MAX_COUNT_PER_STOP
+                return chosen.size() <= MAX_CHOSEN_COUNT
                         ? Optional.of(new Overload(chosen, savedCount / totalCount))
                         : Optional.empty();
             }
@@ -139,9 +144,10 @@ final class OverloadDetector {
         return Optional.empty();
     }
 
-    private Map<Set<Integer>, Integer> countSamples(Set<Integer> stoppedIds) {
+    /** Counts an operator of many queries under the empty set. */
+private Map<Set<Integer>, Integer> countSamples(Set<Integer> stoppedIds) {
         Map<List<Integer>, Integer> countsByOperator = new LinkedHashMap<>();
-        window.forEach(sample -> sample.forEach(ids -> countsByOperator.merge(ids, 1, Integer::sum)));
+        window.forEach(sample -> sample.forEach(ids -> countsByOperator.merge(ids.size() > MAX_CHOSEN_COUNT + stoppedIds.size() ? List.of() : ids, 1, Integer::sum)));
         Map<Set<Integer>, Integer> counts = new LinkedHashMap<>();
         countsByOperator.forEach((ids, count) -> {
             Set<Integer> runningIds = new TreeSet<>(ids);

@@ -47,7 +47,10 @@ public final class Scenario {
     /** Seeds of at least this magnitude have more rows, fewer statements, and faults that move single shards. */
     public static final long FIRST_SHARD_SEED = 1_000_000_000;
 
-    private static final int DURATION_MILLIS = 20_000;
+    /** Seeds from this magnitude up to the previous one isolate many queries. */
+private static final long FIRST_ISOLATION_SEED = 500_000_000;
+
+private static final int DURATION_MILLIS = 20_000;
     private static final int STEP_CREDITS = 3;
     private static final int MAX_FAULT_MILLIS = 6000;
     private static final int MAX_STREAM_PAUSE_MILLIS = 12_000;
@@ -71,6 +74,7 @@ public final class Scenario {
     private final boolean beginsWithStall;
     private final boolean hasSpareWorkers;
     private final boolean hasSlowMachines;
+private final boolean isolatesOften;
 
     /** The catalog forgets the bounds of expired records, which the reference still reads here. */
     private final Map<String, Set<ArrivalBound>> boundsByTable = new TreeMap<>();
@@ -114,6 +118,7 @@ public final class Scenario {
         movesShards = seed >= FIRST_SHARD_SEED || seed <= -FIRST_SHARD_SEED;
         hasSpareWorkers = seed % 2 != 0 && !movesShards;
         hasSlowMachines = Math.floorMod(seed, 7) < 2;
+isolatesOften = !movesShards && (seed >= FIRST_ISOLATION_SEED || seed <= -FIRST_ISOLATION_SEED);
         TaskSettings settings = new TaskSettings(
                 random.nextInt(50, 400),
                 500 * Math.floorMod(seed, 5),
@@ -190,7 +195,7 @@ public final class Scenario {
         scheduleRandomly(random.nextInt(2), client::createAndDropQuery);
         scheduleRandomly(random.nextInt(3), client::createAndReplaceQuery);
         scheduleRandomly(random.nextBoolean() ? random.nextInt(1, 4) : 0, topicFaults::injectFault);
-        scheduleRandomly(Math.floorMod(faultCount, 2) * random.nextInt(1, 6), this::isolateQuery);
+        scheduleRandomly((isolatesOften ? 6 : Math.floorMod(faultCount, 2)) * random.nextInt(1, 6), this::isolateQuery);
         runFaults(faultCount);
         client.stopStatements();
         standbyFaults.stopFaults();
