@@ -187,13 +187,17 @@ public final class GraphSwitcher {
                 .map(QueryEntry::query)
                 .toList();
         if (!suspended.isEmpty()) {
-            // A query that was stopped in an empty step has lost its state, which is copied from the checkpoint instead.
-suspended.stream().filter(query -> !stoppedIds.contains(query.id()) || complete.findNewNode(query.id()).isEmpty()).forEach(query -> store.addQueryState(
-                    query.id(),
-                    start,
-                    complete.writeQueryState(StateReuse.listStateIds(query)),
-                    replayPoints,
-                    readers.collectReadPositions()));
+            // A query that was stopped in an empty step has lost its state, which is copied from the checkpoint
+            // instead.
+            suspended.stream()
+                    .filter(query -> !stoppedIds.contains(query.id())
+                            || complete.findNewNode(query.id()).isEmpty())
+                    .forEach(query -> store.addQueryState(
+                            query.id(),
+                            start,
+                            complete.writeQueryState(StateReuse.listStateIds(query)),
+                            replayPoints,
+                            readers.collectReadPositions()));
             replaceGraph(catalog, catalog.listRunningQueries(task.id().dataflowId(), timeNanos), timeNanos);
         }
     }

@@ -2,7 +2,6 @@ package io.bullpen.dataflow.task;
 
 import io.bullpen.dataflow.graph.StoppedQueries;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -14,7 +13,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 
 /**
  * Finds the few queries that make the steps of a task late, from samples of its running operators. It counts samples instead of
@@ -32,10 +30,10 @@ final class OverloadDetector {
     private static final int MAX_WINDOW_SAMPLE_COUNT = 300;
     private static final int SAMPLES_PER_DECISION = 5;
 
-/** Replaces that once the window is full, as it always is during a backlog. */
-private static final int SAMPLES_PER_BACKLOG_DECISION = 50;
+    /** Replaces that once the window is full, as it always is during a backlog. */
+    private static final int SAMPLES_PER_BACKLOG_DECISION = 50;
 
-private static final int MAX_CHOSEN_COUNT = 2 * StoppedQueries.MAX_COUNT_PER_STOP;
+    private static final int MAX_CHOSEN_COUNT = 2 * StoppedQueries.MAX_COUNT_PER_STOP;
 
     /** A costly query takes at least this many times the mean time of the other queries. */
     private static final int MIN_COST_RATIO = 10;
@@ -63,6 +61,14 @@ private static final int MAX_CHOSEN_COUNT = 2 * StoppedQueries.MAX_COUNT_PER_STO
     /** {@code share} is the part of the operators' time that stopping {@code queryIds} saves. */
     record Overload(SortedSet<Integer> queryIds, double share) {}
 
+    /** The queries of the dataflow that could be stopped. */
+    interface Candidates {
+        Set<Integer> listStoppableIds();
+
+        /** Returns true if stopping the query would restart the dataflow, which only a lasting overload is worth. */
+        boolean needsRestart(int queryId);
+    }
+
     /** A step is late once it has been sampled for {@code lateMillis}. */
     OverloadDetector(int lateMillis) {
         lateSampleCount = Math.min(lateMillis / SAMPLE_MILLIS, MAX_WINDOW_SAMPLE_COUNT);
@@ -87,9 +93,8 @@ private static final int MAX_CHOSEN_COUNT = 2 * StoppedQueries.MAX_COUNT_PER_STO
         return !startsByStep.isEmpty();
     }
 
-    /** Takes the queries of each running operator, and returns those among {@code stoppableIds} that should be isolated. */
-    Optional<Overload> addSample(
-            List<List<Integer>> operators, Supplier<Set<Integer>> stoppableIds, Set<Integer> stoppedIds) {
+    /** Takes the queries of each running operator, and returns the {@code candidates} that should be isolated. */
+    Optional<Overload> addSample(List<List<Integer>> operators, Candidates candidates, Set<Integer> stoppedIds) {
         sampleCount++;
         window.addLast(operators);
         long lateCount = Math.min(countLateSamples(), sampleCount - decisionSampleCount);
@@ -98,13 +103,20 @@ private static final int MAX_CHOSEN_COUNT = 2 * StoppedQueries.MAX_COUNT_PER_STO
         }
         boolean settled = settledSampleCount != Long.MIN_VALUE;
         if (window.size() < (settled ? lateSampleCount : MAX_WINDOW_SAMPLE_COUNT)
-                || (window.size() > lateSampleCount && sampleCount % (window.size() < MAX_WINDOW_SAMPLE_COUNT ? SAMPLES_PER_DECISION : SAMPLES_PER_BACKLOG_DECISION) != 0)) {
+                || (window.size() > lateSampleCount
+                        && sampleCount
+                                        % (window.size() < MAX_WINDOW_SAMPLE_COUNT
+                                                ? SAMPLES_PER_DECISION
+                                                : SAMPLES_PER_BACKLOG_DECISION)
+                                != 0)) {
             return Optional.empty();
         }
         Optional<Overload> overload = findOverload(
-                stoppableIds.get(),
-                stoppedIds,
-                settled && sampleCount - settledSampleCount <= MAX_OVERLOAD_SAMPLE_COUNT);
+                        candidates.listStoppableIds(),
+                        stoppedIds,
+                        settled && sampleCount - settledSampleCount <= MAX_OVERLOAD_SAMPLE_COUNT)
+                .filter(found -> window.size() == MAX_WINDOW_SAMPLE_COUNT
+                        || found.queryIds().stream().noneMatch(candidates::needsRestart));
         decisionSampleCount = overload.isPresent() ? sampleCount : decisionSampleCount;
         return overload;
     }
@@ -122,9 +134,14 @@ private static final int MAX_CHOSEN_COUNT = 2 * StoppedQueries.MAX_COUNT_PER_STO
         double totalCount =
                 countsByQueries.values().stream().mapToInt(count -> count).sum();
         List<Set<Integer>> candidates = countsByQueries.entrySet().stream()
-.filter(entry -> !entry.getKey().isEmpty() && entry.getKey().size() <= StoppedQueries.MAX_COUNT_PER_STOP && stoppableIds.containsAll(entry.getKey()))
-.sorted(Comparator.comparingDouble(entry -> -(double) entry.getValue() / entry.getKey().size()))
-.limit(MAX_CHOSEN_COUNT).map(Map.Entry::getKey).toList();
+                .filter(entry -> !entry.getKey().isEmpty()
+                        && entry.getKey().size() <= StoppedQueries.MAX_COUNT_PER_STOP
+                        && stoppableIds.containsAll(entry.getKey()))
+                .sorted(Comparator.comparingDouble(
+                        entry -> -(double) entry.getValue() / entry.getKey().size()))
+                .limit(MAX_CHOSEN_COUNT)
+                .map(Map.Entry::getKey)
+                .toList();
         SortedSet<Integer> chosen = new TreeSet<>();
         for (Set<Integer> candidate : candidates) {
             boolean alone = chosen.isEmpty();
@@ -145,9 +162,10 @@ private static final int MAX_CHOSEN_COUNT = 2 * StoppedQueries.MAX_COUNT_PER_STO
     }
 
     /** Counts an operator of many queries under the empty set. */
-private Map<Set<Integer>, Integer> countSamples(Set<Integer> stoppedIds) {
+    private Map<Set<Integer>, Integer> countSamples(Set<Integer> stoppedIds) {
         Map<List<Integer>, Integer> countsByOperator = new LinkedHashMap<>();
-        window.forEach(sample -> sample.forEach(ids -> countsByOperator.merge(ids.size() > MAX_CHOSEN_COUNT + stoppedIds.size() ? List.of() : ids, 1, Integer::sum)));
+        window.forEach(sample -> sample.forEach(ids -> countsByOperator.merge(
+                ids.size() > MAX_CHOSEN_COUNT + stoppedIds.size() ? List.of() : ids, 1, Integer::sum)));
         Map<Set<Integer>, Integer> counts = new LinkedHashMap<>();
         countsByOperator.forEach((ids, count) -> {
             Set<Integer> runningIds = new TreeSet<>(ids);

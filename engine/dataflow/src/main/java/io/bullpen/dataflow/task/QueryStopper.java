@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  *   <li>When all tasks report that, the leader ends the query at the last checkpoint, and resumes it in a dataflow of its own.
  * </ol>
  */
-final class QueryStopper {
+final class QueryStopper implements OverloadDetector.Candidates {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryStopper.class);
 
     /** Most steps end earlier, and are never sampled. */
@@ -50,6 +50,7 @@ final class QueryStopper {
     private final Set<Integer> receivedIds = new HashSet<>();
     private Catalog catalog = Catalog.EMPTY;
     private boolean sampling;
+    private long checkpointNanos = Long.MIN_VALUE;
     private long finishedStep;
     private long computedRowCount;
 
@@ -108,6 +109,7 @@ final class QueryStopper {
     }
 
     void onStepStart(TaskMessage.StepStart start) {
+        checkpointNanos = start.lastCheckpoint().timeNanos();
         detector.onStepStart(start.step(), start.backlogged());
         scope.schedule(FIRST_SAMPLE_MILLIS, () -> {
             if (!sampling && (start.step() > finishedStep || start.backlogged())) {
@@ -134,12 +136,30 @@ final class QueryStopper {
         }
     }
 
+    @Override
+    public Set<Integer> listStoppableIds() {
+        return stopped.listStoppableIds();
+    }
+
+    /** The last checkpoint lacks the state of a query that has merged, or has replaced another version, since then. */
+    @Override
+    public boolean needsRestart(int queryId) {
+        QueryEntry entry = Objects.requireNonNull(catalog.queries().get(queryId));
+        return catalog.listMerges(task.dataflowId()).stream()
+                        .anyMatch(merge ->
+                                merge.sourceId() == entry.query().cohort() && merge.timeNanos() >= checkpointNanos)
+                || catalog.listQueries(task.dataflowId()).stream()
+                        .anyMatch(other -> other.query().id() != queryId
+                                && other.topic().equals(entry.topic())
+                                && !other.isFinishedAt(checkpointNanos));
+    }
+
     private void sampleOperators() {
         sampling = detector.hasOpenSteps();
         if (!sampling) {
             return;
         }
-        detector.addSample(sampler.sampleOperators(), stopped::listStoppableIds, stopped.getQueryIds())
+        detector.addSample(sampler.sampleOperators(), this, stopped.getQueryIds())
                 .ifPresent(overload -> isolateQueries(
                         overload.queryIds(),
                         "%s took %.0f%% of the time of late steps"

@@ -10,11 +10,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class OverloadDetectorTest {
+class OverloadDetectorTest implements OverloadDetector.Candidates {
     private static final int LATE_SAMPLE_COUNT = 40;
 
     private final OverloadDetector detector = new OverloadDetector(LATE_SAMPLE_COUNT * OverloadDetector.SAMPLE_MILLIS);
     private Set<Integer> queryIds = IntStream.range(0, 300).boxed().collect(Collectors.toSet());
+    private boolean needsRestart;
     private long step;
     private int sampleCount;
 
@@ -76,11 +77,29 @@ class OverloadDetectorTest {
         assertThat(sampleCount).isGreaterThan(5 * LATE_SAMPLE_COUNT);
     }
 
+    @Test
+    void waitsForALastingOverloadBeforeItCausesARestart() {
+        runTimelySteps();
+        needsRestart = true;
+
+        assertThat(runLateStep(_ -> List.of(List.of(7)))).containsExactly(7);
+        assertThat(sampleCount).isGreaterThan(5 * LATE_SAMPLE_COUNT);
+    }
+
+    @Override
+    public Set<Integer> listStoppableIds() {
+        return queryIds;
+    }
+
+    @Override
+    public boolean needsRestart(int queryId) {
+        return needsRestart;
+    }
+
     private void runTimelySteps() {
         while (step < 30) {
             detector.onStepStart(++step, /* backlogged= */ false);
-            assertThat(detector.addSample(List.of(List.of(7)), () -> queryIds, Set.of()))
-                    .isEmpty();
+            assertThat(detector.addSample(List.of(List.of(7)), this, Set.of())).isEmpty();
             detector.onStepsFinished(step, /* hadRows= */ true);
         }
     }
@@ -90,7 +109,7 @@ class OverloadDetectorTest {
         detector.onStepStart(++step, /* backlogged= */ false);
         Optional<OverloadDetector.Overload> overload = Optional.empty();
         for (sampleCount = 0; sampleCount < 500 && overload.isEmpty(); sampleCount++) {
-            overload = detector.addSample(operators.apply(sampleCount), () -> queryIds, Set.of());
+            overload = detector.addSample(operators.apply(sampleCount), this, Set.of());
         }
         detector.onStepsFinished(step, /* hadRows= */ true);
         return overload.<Set<Integer>>map(OverloadDetector.Overload::queryIds).orElse(Set.of());

@@ -57,7 +57,7 @@ final class LatencyView {
     static ResultTable listLatencies(List<QueryProgress> queries, Predicate<QueryProgress> seesSource) {
         Map<Integer, Figures> figuresByDataflow = new HashMap<>();
         List<Row> rows = queries.stream()
-                .filter(query -> query.entry().suspension() == null)
+                .filter(query -> !query.entry().isSuspended())
                 .map(query -> new Row(
                         query,
                         figuresByDataflow.computeIfAbsent(

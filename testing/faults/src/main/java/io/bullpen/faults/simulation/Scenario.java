@@ -48,9 +48,9 @@ public final class Scenario {
     public static final long FIRST_SHARD_SEED = 1_000_000_000;
 
     /** Seeds from this magnitude up to the previous one isolate many queries. */
-private static final long FIRST_ISOLATION_SEED = 500_000_000;
+    private static final long FIRST_ISOLATION_SEED = 500_000_000;
 
-private static final int DURATION_MILLIS = 20_000;
+    private static final int DURATION_MILLIS = 20_000;
     private static final int STEP_CREDITS = 3;
     private static final int MAX_FAULT_MILLIS = 6000;
     private static final int MAX_STREAM_PAUSE_MILLIS = 12_000;
@@ -74,7 +74,7 @@ private static final int DURATION_MILLIS = 20_000;
     private final boolean beginsWithStall;
     private final boolean hasSpareWorkers;
     private final boolean hasSlowMachines;
-private final boolean isolatesOften;
+    private final boolean isolatesOften;
 
     /** The catalog forgets the bounds of expired records, which the reference still reads here. */
     private final Map<String, Set<ArrivalBound>> boundsByTable = new TreeMap<>();
@@ -118,7 +118,7 @@ private final boolean isolatesOften;
         movesShards = seed >= FIRST_SHARD_SEED || seed <= -FIRST_SHARD_SEED;
         hasSpareWorkers = seed % 2 != 0 && !movesShards;
         hasSlowMachines = Math.floorMod(seed, 7) < 2;
-isolatesOften = !movesShards && (seed >= FIRST_ISOLATION_SEED || seed <= -FIRST_ISOLATION_SEED);
+        isolatesOften = !movesShards && (seed >= FIRST_ISOLATION_SEED || seed <= -FIRST_ISOLATION_SEED);
         TaskSettings settings = new TaskSettings(
                 random.nextInt(50, 400),
                 500 * Math.floorMod(seed, 5),
