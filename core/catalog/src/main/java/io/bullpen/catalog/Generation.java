@@ -368,7 +368,7 @@ public record Generation(
                         lastNumber,
                         writers.completeIsolation(),
                         placement,
-                        replication);
+                        replication.withoutReplicas());
             case DataflowChange.AddReplicas(Map<Integer, TaskSlot> slotsByTask)
             when state instanceof GenerationState.Running ->
                 withReplication(

@@ -30,6 +30,7 @@ public final class CheckpointCollector {
     private final SortedMap<Integer, CheckpointPart> partsByShard = new TreeMap<>();
     private final Set<Integer> shardsWithCommittedOutput = new HashSet<>();
     private final CheckpointTimer timer;
+    private long step;
     private TaskStatus.@Nullable CheckpointStatus lastComplete;
 
     public CheckpointCollector(ShardLinks links, Scope scope, CheckpointStore store, CheckpointTimer timer) {
@@ -39,7 +40,16 @@ public final class CheckpointCollector {
         this.timer = timer;
     }
 
-    public void onMessage(int sender, ShardMessage message) {
+    /** A promotion abandons the open checkpoint, whose messages can then precede or follow those of the next. */
+    public void onMessage(int sender, long messageStep, ShardMessage message) {
+        if (messageStep < step) {
+            return;
+        }
+        if (messageStep > step) {
+            step = messageStep;
+            partsByShard.clear();
+            shardsWithCommittedOutput.clear();
+        }
         switch (message) {
             case CheckpointPart part -> onPart(sender, part);
             case ShardMessage.OutputCommitted _ -> onOutputCommitted(sender);
@@ -53,8 +63,10 @@ public final class CheckpointCollector {
             tryCompleteCheckpoint();
         } else if (coversSubtree(partsByShard.keySet())) {
             CheckpointPart subtree = takeCombinedPart();
+            long subtreeStep = step;
             scope.whenDone(
-                    store.writeIndexFile(subtree.taskStates()), file -> links.sendToRoot(subtree.withIndexFile(file)));
+                    store.writeIndexFile(subtree.taskStates()),
+                    file -> links.sendToRoot(subtreeStep, subtree.withIndexFile(file)));
         }
     }
 
@@ -65,7 +77,7 @@ public final class CheckpointCollector {
             tryCompleteCheckpoint();
         } else if (coversSubtree(shardsWithCommittedOutput)) {
             shardsWithCommittedOutput.clear();
-            links.sendToRoot(new ShardMessage.OutputCommitted());
+            links.sendToRoot(step, new ShardMessage.OutputCommitted());
         }
     }
 
@@ -90,7 +102,7 @@ public final class CheckpointCollector {
         }
         shardsWithCommittedOutput.clear();
         CheckpointPart whole = takeCombinedPart();
-        if (!timer.tryStartCommit()) {
+        if (!timer.tryStartCommit(step)) {
             return;
         }
         Position position = timer.getPosition();

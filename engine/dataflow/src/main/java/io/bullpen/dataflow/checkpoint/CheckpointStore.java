@@ -65,6 +65,7 @@ public final class CheckpointStore {
     /** The files of the checkpoint from which a standby has started. */
     private final List<PageFile> startFiles = new ArrayList<>();
 
+    private boolean active;
     private long lastStep;
 
     /** {@code contents} is empty if the state is copied from {@code source}. */
@@ -81,6 +82,7 @@ public final class CheckpointStore {
         this.scope = scope;
         this.pages = pages;
         this.writer = writer;
+        active = task.getGeneration().active();
         settings = host.getSettings();
         storage = new CheckpointStorage(host.getLog(), host.getNamespace(), host.getBlobStore());
         fetchExecutor = storage.blobs() == null
@@ -133,8 +135,14 @@ public final class CheckpointStore {
         return !queryStates.isEmpty();
     }
 
+    /** Returns false in a standby or a replica, until it takes over. */
+    public boolean isActive() {
+        return active;
+    }
+
     /** Continues as the active copy, whose predecessor has completed {@code last}. */
     public void takeOver(Checkpoint last) {
+        active = true;
         discardQueryStates(last.position());
         if (!CheckpointStorage.retainsStart(task.getCheckpoint(), last)) {
             startFiles.forEach(PageFile::retire);

@@ -24,6 +24,7 @@ public final class CheckpointTimer {
     private final Scheduler clock;
     private Position position;
     private Position completePosition;
+    private long openedStep;
     private long openedMillis;
     private Phase phase = Phase.IDLE;
     private boolean suspended;
@@ -52,6 +53,7 @@ public final class CheckpointTimer {
         position = inherited;
         completePosition = inherited;
         openedMillis = clock.getElapsedMillis();
+        completeOpenedMillis = openedMillis;
     }
 
     /** Returns true if a checkpoint at {@code end} is possible, and the last one began {@code intervalMillis} ago, by the clock or by progress. */
@@ -84,7 +86,8 @@ public final class CheckpointTimer {
         return clock.getElapsedMillis() - openedMillis;
     }
 
-    public synchronized void openCheckpoint(Position end) {
+    public synchronized void openCheckpoint(long step, Position end) {
+        openedStep = step;
         phase = Phase.OPEN;
         position = end;
         openedMillis = clock.getElapsedMillis();
@@ -98,12 +101,24 @@ public final class CheckpointTimer {
         }
     }
 
+    /** Gives up the open checkpoint, unless it {@link #isCommitting}, because some of its parts may never arrive. The next one is due at once. */
+    public synchronized void abandonCheckpoint() {
+        if (phase == Phase.OPEN || phase == Phase.DISCARDED) {
+            phase = Phase.IDLE;
+            position = completePosition;
+            openedMillis = completeOpenedMillis;
+        }
+    }
+
     public synchronized boolean isCommitting() {
         return phase == Phase.COMMITTING;
     }
 
-    /** Follows the last part of the open checkpoint. Returns false if that has been discarded. */
-    synchronized boolean tryStartCommit() {
+    /** Follows the last part of the checkpoint after {@code step}. Returns false if that has been discarded or abandoned. */
+    synchronized boolean tryStartCommit(long step) {
+        if (phase == Phase.IDLE || step != openedStep) {
+            return false;
+        }
         if (phase == Phase.DISCARDED) {
             phase = Phase.IDLE;
             position = completePosition;

@@ -45,16 +45,16 @@ public final class ShardLinks {
     }
 
     /** Sends {@code message} to the first shard of this shard's row, which may be itself. */
-    public void sendToRowStart(ShardMessage message) {
-        sendMessage(grid.getRowStart(shard), message);
+    public void sendToRowStart(long step, ShardMessage message) {
+        sendMessage(grid.getRowStart(shard), step, message);
     }
 
-    public void sendToRoot(ShardMessage message) {
-        sendMessage(ROOT_SHARD, message);
+    public void sendToRoot(long step, ShardMessage message) {
+        sendMessage(ROOT_SHARD, step, message);
     }
 
-    private void sendMessage(int receiver, ShardMessage message) {
+    private void sendMessage(int receiver, long step, ShardMessage message) {
         links.sendMessage(
-                links.getShardMap().getTask(receiver), new TaskMessage.ShardEnvelope(shard, receiver, message));
+                links.getShardMap().getTask(receiver), new TaskMessage.ShardEnvelope(shard, receiver, step, message));
     }
 }

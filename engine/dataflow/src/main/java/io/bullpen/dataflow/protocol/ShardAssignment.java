@@ -20,6 +20,11 @@ public record ShardAssignment(TaskId id, DataflowEntry dataflow, int shard) {
         return new ShardAssignment(id, dataflow.withGeneration(getGeneration().withRecovery(recovery)), shard);
     }
 
+    /** Returns true if the task has started as a replica. */
+    public boolean isReplica() {
+        return id.generation() != getGeneration().number();
+    }
+
     /** Returns the number of shards in all tasks. */
     public int getShardCount() {
         return getGeneration().countShards();

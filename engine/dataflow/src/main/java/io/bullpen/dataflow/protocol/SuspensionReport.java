@@ -7,6 +7,7 @@ import java.util.Map;
 /**
  * What a stopped task offers to the next generation.
  *
+ * @param generation that of the task's ID
  * @param committed a position up to which all tasks have committed their output
  * @param shards those that can be resumed on the task's worker
  */

@@ -23,6 +23,10 @@ public record TaskGrid(int taskCount, int columnCount) {
                 taskCount, taskCount <= maxSingleRowTasks ? taskCount : (int) Math.ceil(Math.sqrt(taskCount)));
     }
 
+    public boolean isSingleRow() {
+        return columnCount >= taskCount;
+    }
+
     public int getColumn(int task) {
         return task % columnCount;
     }

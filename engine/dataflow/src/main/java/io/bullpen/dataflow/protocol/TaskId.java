@@ -14,10 +14,6 @@ public record TaskId(int dataflowId, int generation, int index) {
         return new TaskId(dataflowId, generation.getTaskNumber(index), index);
     }
 
-    public TaskId withIndex(int newIndex) {
-        return new TaskId(dataflowId, generation, newIndex);
-    }
-
     @Override
     public String toString() {
         return "task %d of dataflow %d, generation %d".formatted(index, dataflowId, generation);

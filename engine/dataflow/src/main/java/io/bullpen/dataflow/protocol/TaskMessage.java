@@ -2,6 +2,7 @@ package io.bullpen.dataflow.protocol;
 
 import io.bullpen.data.Position;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A message between two tasks of one generation. Steps are numbered from 1, or continue the numbers of a {@link Resumption}. */
 public sealed interface TaskMessage {
@@ -98,15 +99,45 @@ public sealed interface TaskMessage {
             implements TaskMessage {}
 
     /**
-     * Carries output of {@code stage} over one hop of the {@link Shuffle}.
+     * Carries output of {@code stage} over one hop of the shuffle.
      *
+     * @param sequencerNumber is {@link Announcement#sequencerNumber}
      * @param relayed true on the second hop, on which every shuffle message is for the bundle's receiver
      * @param continued true if one of the tasks that the bundle speaks for needs another round
      */
     record Bundle(
-            long step, int stage, int round, boolean relayed, boolean continued, List<ShuffleMessage> shuffleMessages)
+            long step,
+            int sequencerNumber,
+            int stage,
+            int round,
+            boolean relayed,
+            boolean continued,
+            List<ShuffleMessage> shuffleMessages)
             implements TaskMessage {}
 
-    /** Carries {@code content} from shard {@code sender} to shard {@code receiver}. */
-    record ShardEnvelope(int sender, int receiver, ShardMessage content) implements TaskMessage {}
+    /** Repeats a stop that the output of a stage carries, for the copies that do not use that output. */
+    record QueryStopped(int queryId, String reason) implements TaskMessage {}
+
+    /** Tells the sender of a {@link Bundle#continued} bundle in a single row that it may send the next round. */
+    record RoundReceipt(long step, int sequencerNumber, int stage, int round) implements TaskMessage {}
+
+    /**
+     * Asks a new sequencer for its steps, or the current one on behalf of a new replica. The sender accepts none from another afterwards.
+     *
+     * @param sequencerNumber the last sequencer with which {@code steps} agreed, or 0
+     * @param lastStep is negative for a replica that has yet to get its first {@link StepSync}
+     * @param steps the most recent ones
+     */
+    record StepReport(int sequencerNumber, long lastStep, List<Announcement> steps) implements TaskMessage {}
+
+    /**
+     * Answers a {@link StepReport}. Each later step follows as a {@link StepStart}.
+     *
+     * @param lastCut the end of {@code lastStep}, or null unless that is a cut
+     * @param steps those from the reported last one to {@code lastStep}
+     */
+    record StepSync(long lastStep, @Nullable Position lastCut, List<Announcement> steps) implements TaskMessage {}
+
+    /** Carries {@code content} from shard {@code sender} to shard {@code receiver}, for the checkpoint at the end of {@code step}. */
+    record ShardEnvelope(int sender, int receiver, long step, ShardMessage content) implements TaskMessage {}
 }

@@ -80,6 +80,22 @@ public record TaskSettings(
         return Math.min(computeStepIntervalMillis(taskCount) / 4, MAX_FETCH_INTERVAL_MILLIS);
     }
 
+    public TaskSettings withMaxSingleRowTasks(int taskCount) {
+        return new TaskSettings(
+                stepIntervalMillis,
+                latencyTargetMillis,
+                checkpointIntervalMillis,
+                maxStepRows,
+                maxStepBytes,
+                maxBufferedBytes,
+                maxMemoryBytes,
+                maxPageBytes,
+                maxStateBytes,
+                maxFetchBytes,
+                taskCount,
+                spillDirectory);
+    }
+
     public TaskSettings withIntervals(
             int newStepIntervalMillis, int newLatencyTargetMillis, int newCheckpointIntervalMillis) {
         return new TaskSettings(

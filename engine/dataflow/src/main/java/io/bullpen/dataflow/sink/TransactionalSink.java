@@ -102,6 +102,7 @@ public final class TransactionalSink implements TaskSink {
         this.workQueue = workQueue;
         this.maxPendingBytes = maxPendingBytes;
         this.writers = writers;
+        epoch = writers.getEpoch();
         this.schedule = schedule;
         this.owner = owner;
         positions = new PositionTracker(start);

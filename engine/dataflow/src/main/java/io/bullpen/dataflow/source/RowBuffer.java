@@ -69,7 +69,7 @@ public final class RowBuffer {
 
     private RowChunk openChunk;
     private Position released = Position.BEGINNING;
-    private long announcedNanos = Long.MIN_VALUE;
+    private Position announcedEnd = Position.BEGINNING;
     private long closedBytes;
 
     private long closedChunkCount;
@@ -148,6 +148,8 @@ public final class RowBuffer {
 
     /** Returns the position below which about {@code rowCount} rows lie that no announced step covers. */
     public Position findLimit(int rowCount) {
+        // The rows of an announced step can arrive after its announcement, if another copy has read them first.
+        samples.headMap(announcedEnd).clear();
         int remainingStrides = Math.max(1, rowCount / sampleStride);
         for (Map.Entry<Position, Integer> sample : samples.entrySet()) {
             if (remainingStrides <= 0) {
@@ -172,12 +174,11 @@ public final class RowBuffer {
     }
 
     public void onStepAnnounced(Position end) {
-        samples.headMap(end).clear();
-        announcedNanos = end.timeNanos();
+        announcedEnd = end;
     }
 
     long getAnnouncedNanos() {
-        return announcedNanos;
+        return announcedEnd.timeNanos();
     }
 
     /** Returns the rows of {@code step}, and forgets them as they are read. Steps are released in order. */

@@ -53,6 +53,9 @@ public final class SourceReader {
     private final EndOffsetSampler endOffsetSampler;
     private final ArchiveWait archiveWait;
 
+    /** True until a replica is promoted. */
+    private boolean replica;
+
     private TruncationGuard truncationGuard;
     /** How far earlier generations have read, until the next fetch confirms it. */
     private @Nullable Map<Integer, ReadPosition> unconfirmedPositions;
@@ -86,6 +89,7 @@ public final class SourceReader {
         this.stream = stream;
         this.sink = sink;
         this.progressListener = progressListener;
+        replica = task.isReplica();
         classifier = new RecordClassifier(stream);
         fetcher = new PartitionFetcher(host, scope, task.dataflow(), stream);
         endOffsetSampler =
@@ -120,8 +124,13 @@ public final class SourceReader {
         }
     }
 
-    void inheritPositions(Generation.Recovery recovery) {
-        truncationGuard = new TruncationGuard(stream.table().topic(), input, recovery);
+    void takeOver(Generation.Recovery recovery) {
+        replica = false;
+        inheritPositions(recovery);
+    }
+
+    private void inheritPositions(Generation.Recovery recovery) {
+        truncationGuard = new TruncationGuard(stream.table().topic(), input, recovery, replica);
         unconfirmedPositions = input.selectValues(recovery.readPositions());
         List<SourcePoint> points = input.selectPoints(recovery.checkpoint().replayPoints());
         for (SourcePartition partition : partitions) {
@@ -165,6 +174,15 @@ public final class SourceReader {
                         truncationGuard.limitWatermark(partition.getIndex(), partition.getWatermarkNanos()))
                 .min()
                 .orElse(Long.MAX_VALUE);
+    }
+
+    void onStepAnnounced(Position end) {
+        buffer.onStepAnnounced(end);
+        truncationGuard.onStepAnnounced(end);
+    }
+
+    boolean hasReadTo(Position end) {
+        return partitions.stream().noneMatch(partition -> end.isAbove(Position.atTime(partition.getWatermarkNanos())));
     }
 
     List<SourcePoint> advanceReplayPoints(Position released) {
@@ -303,6 +321,10 @@ public final class SourceReader {
     }
 
     private void storeEpoch(SourcePartition partition, int leaderEpoch) {
+        if (replica) {
+            truncationGuard.awaitOwner(partition.getIndex(), partition.getWatermarkNanos());
+            return;
+        }
         var _ = sink.requireReadPositions().thenRun(() -> {
             truncationGuard.onEpochStored(partition.getIndex(), leaderEpoch);
             progressListener.run();

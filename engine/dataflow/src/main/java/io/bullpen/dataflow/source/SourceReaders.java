@@ -57,7 +57,12 @@ public final class SourceReaders {
     }
 
     public void onStepAnnounced(Position end) {
-        buffers.forEach(buffer -> buffer.onStepAnnounced(end));
+        readers.forEach(reader -> reader.onStepAnnounced(end));
+    }
+
+    /** Returns true if all rows below {@code end} have been read. */
+    public boolean hasReadTo(Position end) {
+        return readers.stream().allMatch(reader -> reader.hasReadTo(end));
     }
 
     /** Returns the rows of {@code step} for each stream. */
@@ -81,7 +86,7 @@ public final class SourceReaders {
 
     /** Checks the source against what the generation before a takeover has read. The sink must have taken over. */
     public void inheritPositions(Generation.Recovery recovery) {
-        readers.forEach(reader -> reader.inheritPositions(recovery));
+        readers.forEach(reader -> reader.takeOver(recovery));
     }
 
     public List<TaskStatus.PartitionStatus> sampleStatus() {

@@ -29,11 +29,19 @@ final class TruncationGuard {
     private final Map<Integer, Integer> lastEpochsByPartition = new HashMap<>();
     private final Map<Integer, Long> heldWatermarksByPartition = new HashMap<>();
 
+    /** In a replica, the watermark of each held partition after the first fetch of its last epoch. */
+    private final Map<Integer, Long> awaitedWatermarksByPartition = new HashMap<>();
+
     TruncationGuard(String topic, DataflowInput input, Generation.Recovery recovery) {
+        this(topic, input, recovery, /* replica= */ false);
+    }
+
+    /** A {@code replica} does not know which epochs are stored, and leaves the detection to its owner. */
+    TruncationGuard(String topic, DataflowInput input, Generation.Recovery recovery, boolean replica) {
         this.topic = topic;
         input.selectValues(recovery.readPositions())
                 .forEach((partition, read) -> lastEpochsByPartition.put(partition, read.leaderEpoch()));
-        committed = recovery.findReplayEnd();
+        committed = replica ? Position.BEGINNING : recovery.findReplayEnd();
     }
 
     /**
@@ -69,6 +77,21 @@ final class TruncationGuard {
         if (Objects.equals(lastEpochsByPartition.get(partition), leaderEpoch)) {
             heldWatermarksByPartition.remove(partition);
         }
+    }
+
+    /**
+     * Replaces {@link #onEpochStored} in a replica, which stores nothing. A step that ends above {@code watermarkNanos} shows that the owner
+     * has read as far as this fetch, and so has stored its epoch.
+     */
+    void awaitOwner(int partition, long watermarkNanos) {
+        awaitedWatermarksByPartition.put(partition, watermarkNanos);
+    }
+
+    void onStepAnnounced(Position end) {
+        awaitedWatermarksByPartition
+                .entrySet()
+                .removeIf(awaited -> end.timeNanos() > awaited.getValue()
+                        && heldWatermarksByPartition.remove(awaited.getKey()) != null);
     }
 
     /** Returns how far steps may go in {@code partition}, whose records have reached {@code watermarkNanos}. */

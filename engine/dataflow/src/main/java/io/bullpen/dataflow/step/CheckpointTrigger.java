@@ -71,11 +71,11 @@ final class CheckpointTrigger {
     }
 
     /** Opens a checkpoint at the {@code end} of a step and returns true, if one is due. */
-    boolean tryOpenCheckpoint(Position start, Position end) {
+    boolean tryOpenCheckpoint(long step, Position start, Position end) {
         if (!isDue(start, end)) {
             return false;
         }
-        timer.openCheckpoint(end);
+        timer.openCheckpoint(step, end);
         holdsSuspendedState = false;
         requested = false;
         return true;

@@ -71,6 +71,10 @@ final class CutSchedule {
         return lastNanos != null && lastNanos > start.timeNanos();
     }
 
+    boolean changesPlanAt(Position position) {
+        return position.equals(Position.atTime(position.timeNanos())) && planTimes.contains(position.timeNanos());
+    }
+
     boolean changesTableAt(Position position) {
         long timeNanos = position.timeNanos();
         return timeNanos > Long.MIN_VALUE

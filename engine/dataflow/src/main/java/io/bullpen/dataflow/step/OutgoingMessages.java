@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What a shard still has to send of one stage's output. The first round has the rows for the next stage. */
 final class OutgoingMessages {
@@ -70,8 +71,27 @@ final class OutgoingMessages {
         return !chunksByWriter.isEmpty();
     }
 
+    /** Returns the shards that get chunks in later rounds. */
+    Set<Integer> listWriters() {
+        return chunksByWriter.keySet();
+    }
+
+    void discardChunks() {
+        chunksByWriter
+                .values()
+                .forEach(chunks -> chunks.forEach(chunk -> chunk.records().release()));
+        chunksByWriter.clear();
+    }
+
+    /** Returns the next round of all of {@code output}. */
+    static List<ShuffleMessage> takeRounds(List<OutgoingMessages> output) {
+        List<ShuffleMessage> shuffleMessages = new ArrayList<>();
+        output.forEach(ofShard -> shuffleMessages.addAll(ofShard.takeRound()));
+        return shuffleMessages;
+    }
+
     /** Returns one shuffle message for each shard that receives something in the next round. */
-    List<ShuffleMessage> takeRound() {
+    private List<ShuffleMessage> takeRound() {
         List<ShuffleMessage> shuffleMessages = new ArrayList<>();
         long freeBytes = maxRoundBytes;
         for (int offset = 0; offset < messages.size(); offset++) {

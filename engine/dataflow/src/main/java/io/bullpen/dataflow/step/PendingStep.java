@@ -29,6 +29,7 @@ final class PendingStep {
     private boolean hasAllInputs = true;
 
     private boolean rebuildsGraph;
+    private boolean writesState;
     private int startedCount;
     private int finishedCount;
 
@@ -118,6 +119,15 @@ final class PendingStep {
         computation = null;
         finishedCount++;
         return taken;
+    }
+
+    void setWritesState(boolean newWritesState) {
+        writesState = newWritesState;
+    }
+
+    /** Returns true if this shard stores its state after the step, which it decides when it starts the step. */
+    boolean writesState() {
+        return writesState;
     }
 
     void addState(CompletableFuture<PageList> section) {

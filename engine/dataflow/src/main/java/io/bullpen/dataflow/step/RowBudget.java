@@ -50,6 +50,12 @@ public final class RowBudget {
         return Math.clamp(settings.maxStepRows() / 32, 1, MAX_INITIAL_ROWS);
     }
 
+    /** Takes the budget that another sequencer has found. */
+    void continueWith(int rowCount) {
+        currentRows = rowCount;
+        targetRows = rowCount;
+    }
+
     /** Records a step, which is {@code full} if the budget limited it, and returns the budget of the next one. */
     int startStep(long step, boolean full) {
         if (full) {

@@ -182,6 +182,17 @@ public final class Sequencer {
         checkpoints.restartAt(recovery.checkpoint().position());
     }
 
+    /** Continues after the {@code last} step of a sequencer that has been replaced. It must follow the first catalog. */
+    public void continueAfter(TaskMessage.StepStart last) {
+        lastStep = last.step();
+        lastEnd = last.end();
+        lastBuildStep = lastStep;
+        hasOpenPanes = !last.isCut();
+        // The predecessor may not have seen a change at the end of its last step.
+        planOutdated = !last.planChange() && cuts.changesPlanAt(lastEnd);
+        rowBudget.continueWith(last.nextRowBudget());
+    }
+
     private void tryStartStep() {
         if (lastStep < resumption.getLastStep()) {
             repeatSteps();
@@ -284,7 +295,8 @@ public final class Sequencer {
         boolean planChange = planOutdated || cuts.changesPlanWithin(lastEnd, end);
         planOutdated = false;
         checkpoints.onStep(lastEnd, end);
-        boolean checkpoint = role instanceof SequencerRole.Active && checkpoints.tryOpenCheckpoint(lastEnd, end);
+        boolean checkpoint =
+                role instanceof SequencerRole.Active && checkpoints.tryOpenCheckpoint(lastStep + 1, lastEnd, end);
         lastStep++;
         lastBuildStep = needsGraph && end.isAbove(lastEnd) ? lastStep : lastBuildStep;
         needsGraph = planChange || (needsGraph && lastBuildStep < lastStep);

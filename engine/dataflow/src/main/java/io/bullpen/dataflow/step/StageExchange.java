@@ -1,27 +1,23 @@
 package io.bullpen.dataflow.step;
 
 import io.bullpen.catalog.ShardMap;
+import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.edge.StageMessage;
-import io.bullpen.dataflow.graph.output.OutputChunk;
 import io.bullpen.dataflow.graph.output.PagedChunk;
 import io.bullpen.dataflow.host.TaskLinks;
-import io.bullpen.dataflow.memory.Page;
 import io.bullpen.dataflow.memory.PageStore;
-import io.bullpen.dataflow.protocol.ShuffleMessage;
+import io.bullpen.dataflow.protocol.Announcement;
 import io.bullpen.dataflow.protocol.StepHistory;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.environment.Scope;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Collectors;
 
 /**
  * Joins the shards of one task to the other tasks and to the sink. It sends the output of a stage when all local shards have run
@@ -36,10 +32,11 @@ public final class StageExchange {
     private final StepHistory history;
     private final Runnable progressListener;
     private final ObjIntConsumer<String> stopListener;
-    private final Shuffle shuffle;
-    private final SortedMap<Integer, LocalShard> shards = new TreeMap<>();
+    private final TaskInbox inbox;
+    private final SortedMap<Integer, InputReceiver> receiversByShard = new TreeMap<>();
     private final SortedMap<Long, OpenStep> openSteps = new TreeMap<>();
 
+    private Position committed = Position.BEGINNING;
     private long finishedStep;
     private long finishedStepBytes;
     private long finishedNanos = Long.MIN_VALUE;
@@ -49,9 +46,8 @@ public final class StageExchange {
         void acceptInput(long step, List<StageMessage> inputs);
     }
 
-    private record LocalShard(InputReceiver receiver, PageStore pages) {}
-
     private final class OpenStep {
+        final int sequencerNumber;
         final TaskMessage.StepStart announcement;
         /** The output of the stage that the local shards are running, or that is being sent. */
         final List<OutgoingMessages> outgoing = new ArrayList<>();
@@ -59,7 +55,7 @@ public final class StageExchange {
         final long announcedMillis = scope.getElapsedMillis();
         final StepOutput output = new StepOutput();
         final CompletableFuture<Void> committed = new CompletableFuture<>();
-        List<ShuffleMessage> firstRound = List.of();
+
         boolean inLastStage;
         /** The stages whose output has arrived from all shards, or {@code Integer.MAX_VALUE} after the last one. */
         int completeStageCount;
@@ -67,8 +63,9 @@ public final class StageExchange {
         long sentBytes;
         long receivedBytes;
 
-        OpenStep(TaskMessage.StepStart announcement) {
-            this.announcement = announcement;
+        OpenStep(Announcement announced) {
+            sequencerNumber = announced.sequencerNumber();
+            announcement = announced.start();
         }
 
         void addChunk(int stage, int sender, PagedChunk chunk) {
@@ -83,7 +80,7 @@ public final class StageExchange {
 
     /** The first step follows {@code startStep}. {@code progressListener} runs after each finished step. {@code stopListener} takes the reason and the ID of a stopped query. */
     public StageExchange(
-            TaskLinks links,
+            TaskInbox inbox,
             Scope scope,
             TaskSink sink,
             long startStep,
@@ -91,31 +88,39 @@ public final class StageExchange {
             ObjIntConsumer<String> stopListener) {
         finishedStep = startStep;
         this.stopListener = stopListener;
+        TaskLinks links = inbox.getLinks();
+        this.inbox = inbox;
         this.scope = scope;
         this.sink = sink;
         this.progressListener = progressListener;
         shardMap = links.getShardMap();
         localShardCount = shardMap.listShards(links.getTaskIndex()).size();
         history = new StepHistory(scope, localShardCount);
-        shuffle = new Shuffle(links, round -> scope.execute(() -> onRound(round)));
+        inbox.getShuffle().setReceiver(this::onInput);
     }
 
     /** Each local shard must be added before the first step. {@code pages} holds the received output whose writer it is. */
     public void addShard(int shard, InputReceiver receiver, PageStore pages) {
-        shards.put(shard, new LocalShard(receiver, pages));
+        receiversByShard.put(shard, receiver);
+        inbox.setPages(shard, pages);
     }
 
     /** Returns a future that completes when this task has committed the output of the step. */
-    public CompletableFuture<Void> openStep(TaskMessage.StepStart start) {
-        OpenStep step = new OpenStep(start);
+    public CompletableFuture<Void> openStep(Announcement announced) {
+        TaskMessage.StepStart start = announced.start();
+        if (openSteps.isEmpty()) {
+            // A replica begins after its checkpoint.
+            finishedStep = start.step() - 1;
+        }
+        OpenStep step = new OpenStep(announced);
         openSteps.put(start.step(), step);
         history.onStepStart(start);
         return step.committed;
     }
 
-    /** Any thread may call it. */
-    public void onBundle(TaskMessage.Bundle bundle) {
-        shuffle.onBundle(bundle);
+    /** Tells a replica that no owner needs its output of the steps up to {@code position}. */
+    public void onCommitted(Position position) {
+        committed = position;
     }
 
     public StepHistory getHistory() {
@@ -157,7 +162,14 @@ public final class StageExchange {
             step.inLastStage = lastStage;
             step.outgoing.add(output);
             if (step.outgoing.size() == localShardCount) {
-                sendRound(stepNumber, stage, 0);
+                List<OutgoingMessages> outgoing = List.copyOf(step.outgoing);
+                // An empty step at the committed position may be unfinished.
+                inbox.getShuffle()
+                        .sendOutput(
+                                new Announcement(step.sequencerNumber, step.announcement),
+                                stage,
+                                outgoing,
+                                !committed.isAbove(step.announcement.end()));
             }
         });
     }
@@ -169,6 +181,7 @@ public final class StageExchange {
                 step = openSteps.get(finishedStep + 1)) {
             openSteps.remove(++finishedStep);
             finishedNanos = step.announcement.end().timeNanos();
+            inbox.discardSteps(finishedStep);
             finishedStepBytes = Math.max(step.sentBytes, step.receivedBytes) / localShardCount;
             commitOutput(step);
             progressListener.run();
@@ -189,47 +202,22 @@ public final class StageExchange {
         sink.flush();
     }
 
-    private void sendRound(long stepNumber, int stage, int round) {
-        List<OutgoingMessages> outgoing = getStep(stepNumber).outgoing;
-        List<ShuffleMessage> messages = new ArrayList<>();
-        outgoing.forEach(ofShard -> messages.addAll(ofShard.takeRound()));
-        shuffle.sendMessages(
-                stepNumber, stage, round, messages, outgoing.stream().anyMatch(OutgoingMessages::hasChunks));
-    }
-
-    /** A round includes this task's own part, so its step is open, and all local shards have run its stage. */
-    private void onRound(TaskMessage.Bundle round) {
-        OpenStep step = getStep(round.step());
-        for (ShuffleMessage message : round.shuffleMessages()) {
-            step.receivedBytes += message.rows().getByteCount();
-            for (OutputChunk chunk : message.chunks()) {
-                Page records = Objects.requireNonNull(shards.get(message.receiver()))
-                        .pages()
-                        .addSlice(chunk.records());
-                step.addChunk(
-                        round.stage(),
-                        message.sender(),
-                        new PagedChunk(chunk.queryId(), chunk.output(), chunk.rowCount(), records));
-            }
-        }
-        if (round.round() == 0) {
-            step.firstRound = round.shuffleMessages().stream()
-                    .map(message -> new ShuffleMessage(message.sender(), message.receiver(), message.rows(), List.of()))
-                    .toList();
-        }
-        if (round.continued()) {
-            sendRound(round.step(), round.stage(), round.round() + 1);
-        } else if (step.inLastStage) {
+    /** The input includes this task's own part, so its step is open, and all local shards have run its stage. */
+    private void onInput(StageInput input) {
+        OpenStep step = getStep(input.getStep());
+        step.outgoing.clear();
+        step.receivedBytes += input.countRowBytes();
+        input.takeChunks((chunk, sender) -> step.addChunk(input.getStage(), sender, chunk));
+        if (step.inLastStage) {
             step.completeStageCount = Integer.MAX_VALUE;
             finishSteps();
-            passResults();
         } else {
-            step.outgoing.clear();
-            deliverRows(round.step(), step.firstRound);
-            step.firstRound = List.of();
+            input.takeRows(receiversByShard.keySet(), shardMap.getShardCount())
+                    .forEach((shard, rows) ->
+                            Objects.requireNonNull(receiversByShard.get(shard)).acceptInput(input.getStep(), rows));
             step.completeStageCount++;
-            passResults();
         }
+        passResults();
     }
 
     /** Passes on the results of unfinished steps that follow all earlier results of their queries. */
@@ -244,19 +232,6 @@ public final class StageExchange {
             }
         }
         sink.flush();
-    }
-
-    private void deliverRows(long stepNumber, List<ShuffleMessage> messages) {
-        Map<Integer, List<ShuffleMessage>> messagesByReceiver =
-                messages.stream().collect(Collectors.groupingBy(ShuffleMessage::receiver));
-        shards.forEach((index, shard) -> {
-            List<StageMessage> input =
-                    new ArrayList<>(Collections.nCopies(shardMap.getShardCount(), StageMessage.EMPTY));
-            messagesByReceiver
-                    .getOrDefault(index, List.of())
-                    .forEach(message -> input.set(message.sender(), message.rows()));
-            shard.receiver().acceptInput(stepNumber, input);
-        });
     }
 
     private OpenStep getStep(long step) {

@@ -32,6 +32,17 @@ public final class StepRecorder {
         steps.addAll(resumption.steps());
     }
 
+    /** Begins the journal of a replica, whose checkpoint at {@code position} is the end of {@code step}. */
+    public void restartAt(long step, Position position) {
+        checkpoint = position;
+        committed = position;
+        firstStep = step;
+        checkpointSteps.clear();
+        checkpointSteps.add(step);
+        steps.clear();
+        steps.add(new Resumption.StepEnd(position, /* cut= */ true));
+    }
+
     public void onStepStart(TaskMessage.StepStart start) {
         committed = Position.max(committed, start.committed());
         if (start.step() == firstStep + steps.size()) {

@@ -20,6 +20,7 @@ import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.source.SourceReaders;
 import io.bullpen.environment.Scope;
+import io.bullpen.runtime.Step;
 import io.bullpen.state.PageFile;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -64,6 +65,9 @@ public final class StepRunner {
 
     /** This shard's share of the replay points after {@code finishedStep}. */
     private List<SourcePoint> finishedReplayPoints = List.of();
+
+    /** Completes when the files of the last checkpoint are written. A promotion can open the next one before that. */
+    private CompletableFuture<?> lastUpload = CompletableFuture.allOf();
 
     private long finishedStep;
     private long busyNanos;
@@ -123,10 +127,9 @@ public final class StepRunner {
         log.discardSteps(lastStep);
     }
 
-    /** Starts a repeated step whose rows the readers have just reached. */
+    /** Starts a step whose rows the readers have just reached. */
     public void onReadProgress() {
-        if (finishedStep < resumption.getLastStep()) {
-            readers.onStepAnnounced(announcedEnd);
+        if (pendingSteps.values().stream().anyMatch(step -> step.countStartedStages() == 0)) {
             scope.execute(this::advanceSteps);
         }
     }
@@ -178,6 +181,9 @@ public final class StepRunner {
 
     /** {@code outputCommitted} completes when the task has committed the output of the step. */
     public void onStepStart(TaskMessage.StepStart start, CompletableFuture<Void> outputCommitted) {
+        if (pendingSteps.isEmpty()) {
+            finishedStep = start.step() - 1;
+        }
         pendingSteps.put(start.step(), new PendingStep(start, announcedEnd, outputCommitted));
         announcedEnd = start.end();
         lastPlanChangeStep = start.planChange() ? start.step() : lastPlanChangeStep;
@@ -236,13 +242,13 @@ public final class StepRunner {
         }
     }
 
-    /** The sequencer repeats a step without waiting for the readers. */
+    /** The sequencer does not wait for these readers if it repeats a step, or if those of another copy are ahead. */
     private boolean hasSourceRows(PendingStep step) {
-        long number = step.getAnnouncement().step();
-        return number > resumption.getLastStep()
-                || step.countStartedStages() > 0
-                || log.hasStage(number, 0)
-                || !step.getInterval().end().isAbove(Position.atTime(readers.getWatermarkNanos()));
+        Step interval = step.getInterval();
+        return step.countStartedStages() > 0
+                || interval.start().equals(interval.end())
+                || log.hasStage(step.getAnnouncement().step(), 0)
+                || readers.hasReadTo(interval.end());
     }
 
     private boolean tryPrepareGraph(PendingStep step) {
@@ -285,6 +291,9 @@ public final class StepRunner {
                 && graphs.reviseDivision(counters.getValue(TaskMetric.COMPUTED_ROWS))) {
             step.requestRebuild();
         }
+        if (stage == 0) {
+            step.setWritesState(step.getAnnouncement().checkpoint() && store.isActive());
+        }
         List<StageMessage> inputs = step.takeStageInputs();
         CompletableFuture<TaskGraph.StageOutput> output = stage == 0
                 ? graph.startSourceStage(step.getInterval(), () -> releaseRows(step))
@@ -295,7 +304,7 @@ public final class StepRunner {
             step.setOutput(finished);
             advanceSteps();
         });
-        if (step.getAnnouncement().checkpoint()) {
+        if (step.writesState()) {
             CompletableFuture<PageList> state = graph.startWritingState(stage);
             step.addState(state);
             scope.whenDone(state, _ -> {
@@ -371,7 +380,7 @@ public final class StepRunner {
         finishedStep = step.getAnnouncement().step();
         finishedReplayPoints = step.getReplayPoints();
         pendingSteps.remove(finishedStep);
-        if (step.getAnnouncement().checkpoint()) {
+        if (step.writesState()) {
             reportCheckpoint(step);
         }
         if (step.getAnnouncement().planChange()) {
@@ -385,12 +394,16 @@ public final class StepRunner {
 
     private void reportCheckpoint(PendingStep step) {
         List<SourcePoint> replayPoints = step.getReplayPoints();
+        long number = finishedStep;
         PageList state = step.takeState();
         checkpointFiles = state.listPageFiles();
+        CompletableFuture<CheckpointPart.TaskFiles> upload = lastUpload.isDone()
+                ? store.writeFile(number, state)
+                : lastUpload.thenComposeAsync(_ -> store.writeFile(number, state), scope);
+        lastUpload = upload;
+        scope.whenDone(upload, files -> links.sendToRowStart(number, CheckpointPart.ofShard(replayPoints, files)));
         scope.whenDone(
-                store.writeFile(finishedStep, state),
-                files -> links.sendToRowStart(CheckpointPart.ofShard(replayPoints, files)));
-        scope.whenDone(step.getOutputCommitted(), _ -> links.sendToRowStart(new ShardMessage.OutputCommitted()));
+                step.getOutputCommitted(), _ -> links.sendToRowStart(number, new ShardMessage.OutputCommitted()));
     }
 
     private TaskGraph getGraph() {

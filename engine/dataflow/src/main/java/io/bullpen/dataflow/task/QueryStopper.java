@@ -63,6 +63,10 @@ final class QueryStopper implements OverloadDetector.Candidates {
                 Math.max(MIN_LATE_MILLIS, settings.latencyTargetMillis() / 2) - FIRST_SAMPLE_MILLIS);
     }
 
+    boolean isPending(QueryStop stop) {
+        return pendingStops.containsKey(stop.queryId());
+    }
+
     boolean hasPendingStops() {
         return !pendingStops.isEmpty();
     }

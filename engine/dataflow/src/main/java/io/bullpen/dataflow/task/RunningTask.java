@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.GenerationState;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.WriterEpochs;
 import io.bullpen.data.Position;
@@ -11,6 +12,8 @@ import io.bullpen.dataflow.checkpoint.CheckpointTimer;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.host.TaskLinks;
+import io.bullpen.dataflow.protocol.Announcement;
+import io.bullpen.dataflow.protocol.CopyStatus;
 import io.bullpen.dataflow.protocol.QueryDiagnostics;
 import io.bullpen.dataflow.protocol.QueryStop;
 import io.bullpen.dataflow.protocol.StepTiming;
@@ -29,14 +32,17 @@ import io.bullpen.dataflow.sink.TaskSink;
 import io.bullpen.dataflow.sink.TransactionalSink;
 import io.bullpen.dataflow.step.ProgressReporter;
 import io.bullpen.dataflow.step.Sequencer;
+import io.bullpen.dataflow.step.SequencerHost;
 import io.bullpen.dataflow.step.StageExchange;
-import io.bullpen.dataflow.step.StepPublisher;
+import io.bullpen.dataflow.step.StepFeed;
 import io.bullpen.dataflow.step.StepRecorder;
+import io.bullpen.dataflow.step.TaskInbox;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scope;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -51,7 +57,10 @@ final class RunningTask {
     /** The output that a standby holds, in steps of the largest size. A writer has up to half of that uncommitted. */
     private static final int MAX_HELD_STEPS = 8;
 
+    private static final int STOP_REPEAT_MILLIS = 200;
+
     private final TaskAssignment task;
+    private final TaskInbox inbox;
     private final TaskLinks links;
     private final Scope scope;
     private final TaskCounters counters = new TaskCounters();
@@ -64,17 +73,17 @@ final class RunningTask {
     private final TaskParts parts;
     private final SortedMap<Integer, ShardActor> shards = new TreeMap<>();
     private final SortedMap<Integer, ReadProgress> readProgressByShard = new TreeMap<>();
-    private final @Nullable Sequencer sequencer;
-    private final StepPublisher publisher;
+    private final SequencerHost sequencerHost;
     private final StepRecorder recorder;
     private final ProgressReporter reporter;
     private final QueryStopper stopper;
     private final PerformanceMeter meter;
     private final Consumer<WriterStatus> writerListener;
 
-    private WriterEpochs epochs = WriterEpochs.INITIAL;
     private Catalog latestCatalog = Catalog.EMPTY;
     private List<QueryStop> reportedStops = List.of();
+    private WriterEpochs epochs;
+    private int agreedNumber;
     private long creditedStep;
     private long announcedStep;
     private volatile boolean outputFull;
@@ -84,6 +93,7 @@ final class RunningTask {
             TaskAssignment task,
             TaskHost host,
             Scope scope,
+            TaskInbox inbox,
             OutputWriters outputWriters,
             TaskShards taskShards,
             IntFunction<CompletableFuture<OutputWriters>> writerOpener,
@@ -98,7 +108,9 @@ final class RunningTask {
         TaskSettings settings = host.getSettings();
         stopper = new QueryStopper(task.id(), scope, settings, taskShards.getResources());
         meter = new PerformanceMeter(scope);
-        links = new TaskLinks(task.id(), task.getGeneration(), host);
+        this.inbox = inbox;
+        links = inbox.getLinks();
+        epochs = links.startedAsReplica() ? task.getGeneration().writers() : WriterEpochs.INITIAL;
         int stepIntervalMillis = settings.computeStepIntervalMillis(task.getTaskCount());
         long maxStepBytes = settings.maxStepBytes() * actors.size();
         Position start = task.getResumption().getStart();
@@ -132,7 +144,7 @@ final class RunningTask {
                 ? null
                 : new StandbySink(sink, scope, start, MAX_HELD_STEPS * maxStepBytes);
         output = standbySink == null ? sink : standbySink;
-        exchange = new StageExchange(links, scope, output, announcedStep, this::onProgress, this::onQueryStop);
+        exchange = new StageExchange(inbox, scope, output, announcedStep, this::onProgress, this::onQueryStop);
         CheckpointTimer timer = new CheckpointTimer(scope, task.getCheckpoint().position());
         parts = new TaskParts(
                 host,
@@ -152,17 +164,20 @@ final class RunningTask {
                     (step, inputs) -> actor.execute(shard -> shard.onStageInput(step, inputs)),
                     actor.getPages());
         }
-        publisher = new StepPublisher(task, host, timer);
-        sequencer = links.isSequencerTask()
-                ? new Sequencer(
+        sequencerHost = new SequencerHost(
+                task,
+                host,
+                inbox,
+                scope,
+                timer,
+                announcer -> new Sequencer(
                         scope,
                         task.dataflow(),
                         settings,
                         stepIntervalMillis,
                         () -> counters.getValue(TaskMetric.BUSY_MILLIS) / shards.size(),
                         timer,
-                        this::announceStep)
-                : null;
+                        announcer));
         reporter = new ProgressReporter(
                 links, scope, settings.computeFetchIntervalMillis(task.getTaskCount()), this::reportProgress);
     }
@@ -170,11 +185,9 @@ final class RunningTask {
     void start(Catalog catalog) {
         shards.values().forEach(actor -> actor.start(parts, catalog));
         links.sendToChildren(new TaskMessage.ProgressRequest());
-        if (sequencer != null) {
-            sequencer.start();
-            publisher.start(scope);
-        }
         onCatalog(catalog);
+        inbox.getFeed().setListener(this::onFeedChange);
+        onFeedChange();
     }
 
     void onCatalog(Catalog catalog) {
@@ -191,52 +204,49 @@ final class RunningTask {
             takeOver(standbySink, dataflow);
         }
         executeInShards(shard -> shard.onCatalog(catalog));
-        if (sequencer != null) {
-            publisher.onCatalog(catalog);
-            sequencer.setPausedAtCuts(stopper.hasPendingStops());
-            sequencer.onCatalog(catalog);
+        sequencerHost.setPausedAtCuts(stopper.hasPendingStops());
+        sequencerHost.onCatalog(catalog);
+        if (sequencerHost.findPause() != null) {
+            parts.host().reportStatus();
         }
+        reporter.onCopiesChanged();
         onProgress();
-    }
-
-    /** Any thread may call it. What other tasks wait for is forwarded at once, because this task's thread may be busy. */
-    void deliverMessage(TaskId sender, TaskMessage message) {
-        if (message instanceof TaskMessage.Bundle) {
-            onMessage(sender, message);
-            return;
-        }
-        if (message instanceof TaskMessage.StepStart) {
-            links.sendToChildren(message);
-        }
-        scope.execute(() -> onMessage(sender, message));
     }
 
     void onMessage(TaskId sender, TaskMessage message) {
         switch (message) {
             case TaskMessage.ProgressRequest _ -> reporter.repeatReport();
-            case TaskMessage.Progress progress -> reporter.onProgress(sender.index(), progress);
+            case TaskMessage.Progress progress -> reporter.onProgress(sender, progress);
             case TaskMessage.ShardEnvelope envelope ->
                 Objects.requireNonNull(shards.get(envelope.receiver()))
-                        .execute(shard -> shard.onMessage(envelope.sender(), envelope.content()));
-            case TaskMessage.Bundle bundle -> exchange.onBundle(bundle);
-            case TaskMessage.ActiveSteps steps -> followSteps(steps);
-            // A link that failed and reconnected has lost an announcement. Its sender ends the generation.
-            case TaskMessage.StepStart start when start.step() != announcedStep + 1 -> {}
-            case TaskMessage.StepStart start -> {
-                announcedStep = start.step();
-                CompletableFuture<Void> outputCommitted = exchange.openStep(start);
-                stopper.onStepStart(start);
-                counters.recordMaximum(TaskMetric.MAX_PENDING_STEPS, exchange.countOpenSteps());
-                recorder.onStepStart(start);
-                long checkpointStep = recorder.getFirstStep();
-                executeInShards(shard -> shard.onStepStart(start, outputCommitted, checkpointStep));
-            }
+                        .execute(shard -> shard.onMessage(envelope.sender(), envelope.step(), envelope.content()));
+            case TaskMessage.ActiveSteps steps -> followSteps(sender, steps);
+            case TaskMessage.QueryStopped stop -> onQueryStop(stop.reason(), stop.queryId());
+            default -> throw new IllegalArgumentException("the inbox has not taken " + message);
         }
+    }
+
+    /** Returns false while this task is about to replace the sequencer, and cannot tell the earliest time for a cut. */
+    boolean canHold() {
+        return !sequencerHost.isStarting();
+    }
+
+    /** Any thread may call it. */
+    boolean isOutputFull() {
+        return outputFull;
+    }
+
+    /** Any thread may call it. */
+    CopyStatus.@Nullable CheckpointPause findPause() {
+        return sequencerHost.findPause();
     }
 
     /** Is {@link Sequencer#holdSteps}, or returns {@code Long.MIN_VALUE} in any other task than the sequencer's. */
     long holdSteps(long version) {
-        return sequencer == null ? Long.MIN_VALUE : sequencer.holdSteps(version);
+        return sequencerHost
+                .findSequencer()
+                .map(sequencer -> sequencer.holdSteps(version))
+                .orElse(Long.MIN_VALUE);
     }
 
     /** Holds the readers until the catalog is newer than {@code version}, and returns their partitions. */
@@ -256,7 +266,7 @@ final class RunningTask {
     }
 
     void requestCheckpoint() {
-        Objects.requireNonNull(sequencer).requestCheckpoint();
+        sequencerHost.findSequencer().ifPresent(Sequencer::requestCheckpoint);
     }
 
     /** Returns the counters of a query's operators by node ID, for each shard. */
@@ -337,19 +347,33 @@ final class RunningTask {
             return new WriterStatus(epochs.first(), List.of(), List.of(), status.writtenNanos());
         }
         // Shards that built the graph of one cut before and after the failure would not fit each other.
-        boolean isBuilding = sequencer != null && exchange.getFinishedStep() < sequencer.getLastBuildStep();
+        boolean isBuilding = sequencerHost.isStarting()
+                || exchange.getFinishedStep()
+                        < sequencerHost
+                                .findSequencer()
+                                .map(Sequencer::getLastBuildStep)
+                                .orElse(0L);
         return isBuilding || parts.timer().isCommitting() ? status.withoutStops() : status;
     }
 
     private void onQueryStop(String reason, int queryId) {
         stopper.receiveStop(queryId, reason).ifPresent(stop -> {
             parts.timer().setSuspended(true);
-            if (sequencer != null) {
-                sequencer.setPausedAtCuts(true);
-            }
+            sequencerHost.setPausedAtCuts(true);
             sink.omitQuery(stop);
             reportStops();
+            repeatStop(stop);
         });
+    }
+
+    /** A receiver that takes the output of this task's other copy finds no stop in that, and may not have the query in its catalog yet. */
+    private void repeatStop(QueryStop stop) {
+        if (links.hasAddedCopies() && stopper.isPending(stop)) {
+            for (int receiver = 0; receiver < links.getTaskCount(); receiver++) {
+                links.sendToCopies(receiver, new TaskMessage.QueryStopped(stop.queryId(), stop.reason()));
+            }
+            scope.schedule(STOP_REPEAT_MILLIS, () -> repeatStop(stop));
+        }
     }
 
     /** The committed time stands still until the leader has recorded the stops, so they do not wait for a heartbeat. */
@@ -369,7 +393,10 @@ final class RunningTask {
         epochs = generation.writers();
         failedTopics.removeAll(epochs.listOmittedTopics());
         recordedStops.forEach(stop -> failedTopics.add(stop.topic()));
-        parts.timer().setSuspended(!epochs.failures().isEmpty() || stopper.hasPendingStops());
+        parts.timer()
+                .setSuspended(!epochs.failures().isEmpty()
+                        || stopper.hasPendingStops()
+                        || generation.getState() instanceof GenerationState.Promoting);
         if (failedTopics.isEmpty()) {
             return;
         }
@@ -380,9 +407,7 @@ final class RunningTask {
                 executeInShards(shard -> shard.saveFailedQuery(entry, checkpoint));
             }
         }
-        if (sequencer != null) {
-            sequencer.expediteCheckpoint();
-        }
+        sequencerHost.findSequencer().ifPresent(Sequencer::expediteCheckpoint);
     }
 
     private void executeInShards(Consumer<Shard> action) {
@@ -394,14 +419,19 @@ final class RunningTask {
                 shards.values().stream().map(actor -> actor.submit(action)).toList());
     }
 
-    private void followSteps(TaskMessage.ActiveSteps steps) {
-        if (standbySink != null && standbySink.isHolding()) {
-            links.sendToChildren(steps);
+    private void followSteps(TaskId sender, TaskMessage.ActiveSteps steps) {
+        boolean replica = links.startedAsReplica();
+        if (standbySink != null
+                && standbySink.isHolding()
+                && (!replica || inbox.getFeed().isSequencer(sender))) {
+            if (replica) {
+                exchange.onCommitted(steps.committed());
+            } else {
+                links.sendToChildren(steps);
+            }
             standbySink.onCommitted(steps.committed());
             executeInShards(shard -> shard.discardQueryStates(steps.checkpoint()));
-            if (sequencer != null) {
-                sequencer.followSteps(steps);
-            }
+            sequencerHost.findSequencer().ifPresent(sequencer -> sequencer.followSteps(steps));
             onProgress();
         }
     }
@@ -412,9 +442,7 @@ final class RunningTask {
         held.takeOver(recovery, source -> !dataflow.ownsRecord(source));
         executeInShards(shard -> shard.takeOver(recovery));
         scope.whenDone(submitToShards(_ -> true), _ -> held.finishTakeover());
-        if (sequencer != null) {
-            sequencer.takeOver(recovery);
-        }
+        sequencerHost.findSequencer().ifPresent(sequencer -> sequencer.takeOver(recovery));
     }
 
     private Position getCommittedPosition() {
@@ -423,17 +451,43 @@ final class RunningTask {
                 standbySink == null ? Position.BEGINNING : standbySink.getCommittedPosition());
     }
 
-    private void announceStep(TaskMessage.StepStart start) {
-        links.announceMessage(start);
-        publisher.onStepStart(start);
+    private void onFeedChange() {
+        sequencerHost.onReports();
+        if (inbox.getFeed().getAgreedNumber() != agreedNumber) {
+            agreedNumber = inbox.getFeed().getAgreedNumber();
+            reporter.repeatReport();
+        }
+        openSteps();
+    }
+
+    /** A copy that trails another has no more open steps than one that does not. */
+    private void openSteps() {
+        StepFeed feed = inbox.getFeed();
+        if (announcedStep == 0 && links.startedAsReplica()) {
+            // An empty step at the checkpoint has no rows, and would need the graph of the previous step.
+            creditedStep = feed.skipSteps(task.getCheckpoint().position());
+            inbox.discardSteps(creditedStep);
+            recorder.restartAt(creditedStep, task.getCheckpoint().position());
+        }
+        for (Optional<Announcement> next = feed.pollStep(creditedStep + Sequencer.STEP_CREDITS);
+                next.isPresent();
+                next = feed.pollStep(creditedStep + Sequencer.STEP_CREDITS)) {
+            TaskMessage.StepStart start = next.get().start();
+            announcedStep = start.step();
+            CompletableFuture<Void> outputCommitted = exchange.openStep(next.get());
+            stopper.onStepStart(start);
+            counters.recordMaximum(TaskMetric.MAX_PENDING_STEPS, exchange.countOpenSteps());
+            recorder.onStepStart(start);
+            long checkpointStep = recorder.getFirstStep();
+            executeInShards(shard -> shard.onStepStart(start, outputCommitted, checkpointStep));
+        }
     }
 
     private void reportProgress(TaskMessage.Progress combined) {
-        if (sequencer == null) {
-            links.sendToParent(combined);
+        if (links.isSequencerTask()) {
+            sequencerHost.onProgress(combined);
         } else {
-            publisher.onProgress(combined);
-            sequencer.onProgress(combined);
+            links.sendToParent(combined);
         }
     }
 
@@ -446,10 +500,11 @@ final class RunningTask {
         boolean wasFull = outputFull;
         outputFull = output.isFull();
         if (!outputFull) {
-            creditedStep = exchange.getFinishedStep();
+            creditedStep = Math.max(creditedStep, exchange.getFinishedStep());
             if (wasFull) {
                 executeInShards(Shard::tryFetch);
             }
+            openSteps();
         }
     }
 
@@ -466,7 +521,7 @@ final class RunningTask {
         double availableFraction =
                 shards.firstEntry().getValue().getPages().getReservation().getAvailableFraction();
         reporter.onProgress(
-                task.id().index(),
+                task.id(),
                 new TaskMessage.Progress(
                         read.announcedStep(),
                         read.limit(),

@@ -128,7 +128,7 @@ final class Shard {
     void onCatalog(Catalog catalog) {
         runner.onCatalog(catalog);
         readers.onCatalog(catalog);
-        onProgress();
+        onReadProgress();
     }
 
     /** {@code outputCommitted} completes when the task has committed the output of the step. No generation repeats {@code checkpointStep}. */
@@ -155,8 +155,8 @@ final class Shard {
         runner.onStageInput(step, inputs);
     }
 
-    void onMessage(int sender, ShardMessage message) {
-        checkpoints.onMessage(sender, message);
+    void onMessage(int sender, long step, ShardMessage message) {
+        checkpoints.onMessage(sender, step, message);
     }
 
     /** Consumes no record until the catalog is newer than {@code version}, and returns the partitions that are held. */

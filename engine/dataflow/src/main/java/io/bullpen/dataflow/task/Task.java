@@ -6,6 +6,7 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Namespace;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.host.TaskHost;
+import io.bullpen.dataflow.protocol.CopyStatus;
 import io.bullpen.dataflow.protocol.ShardAssignment;
 import io.bullpen.dataflow.protocol.StepTiming;
 import io.bullpen.dataflow.protocol.SuspensionReport;
@@ -15,6 +16,8 @@ import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.dataflow.protocol.WriterStatus;
 import io.bullpen.dataflow.sink.OutputWriters;
+import io.bullpen.dataflow.step.StepFeed;
+import io.bullpen.dataflow.step.TaskInbox;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.Scope;
@@ -22,6 +25,7 @@ import io.bullpen.environment.log.LogWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -35,14 +39,20 @@ import org.jspecify.annotations.Nullable;
 public final class Task {
     private static final int STATUS_INTERVAL_MILLIS = 200;
 
-    private final TaskAssignment assignment;
     private final TaskHost host;
     private final Scheduler thread;
     private final Scope scope;
     private final TaskShards shards;
     private final CompletableFuture<SuspensionReport> suspension = new CompletableFuture<>();
+    private final TaskInbox inbox;
     /** Events that arrived while the task was starting. */
     private final List<Consumer<RunningTask>> deferredEvents = new ArrayList<>();
+
+    /** Changes once in a replica, when it gets its checkpoint. */
+    private volatile TaskAssignment assignment;
+
+    /** True while a replica waits for its checkpoint. */
+    private boolean joining;
 
     private volatile @Nullable RunningTask running;
     private volatile @Nullable TaskStatus status;
@@ -60,17 +70,27 @@ public final class Task {
                 var _ = shards.suspendShards().thenAccept(suspension::complete);
             }
         });
+        inbox = new TaskInbox(assignment, host, scope);
+        joining = inbox.getLinks().startedAsReplica();
+    }
+
+    public void start(Catalog catalog) {
+        if (inbox.getLinks().startedAsReplica()) {
+            deliverCatalog(catalog);
+        } else {
+            startShards(catalog, 0);
+        }
     }
 
     /**
-     * Opens the writers, <em>then</em> confirms the generation. If a successor is recorded after the confirmation, its
+     * Opens the writers of {@code writerEpoch}, <em>then</em> confirms the generation. If a successor is recorded after the confirmation, its
      * fence hits these writers. In the other order, a task that pauses between the two could open its writers after
      * the fence, and commit beside its successor. A standby does the same, so a takeover finds its writers open.
      */
-    public void start(Catalog catalog) {
+    private void startShards(Catalog catalog, int writerEpoch) {
         TaskId id = assignment.id();
         Namespace namespace = host.getNamespace();
-        CompletableFuture<OutputWriters> outputWriters = openOutputWriters(0);
+        CompletableFuture<OutputWriters> outputWriters = openOutputWriters(writerEpoch);
         List<ShardAssignment> assigned = assignment.listShards();
         CompletableFuture<List<LogWriter>> stateWriters = Futures.collectAll(assigned.stream()
                 .map(shard -> openWriter(namespace.getStateWriterId(id.dataflowId(), id.generation(), shard.shard())))
@@ -90,6 +110,7 @@ public final class Task {
                                     assignment,
                                     host,
                                     scope,
+                                    inbox,
                                     outputWriters.join(),
                                     shards,
                                     epoch -> confirmGeneration(openOutputWriters(epoch)),
@@ -118,18 +139,48 @@ public final class Task {
     }
 
     public void deliverMessage(TaskId sender, TaskMessage message) {
-        RunningTask started = running;
-        if (started != null) {
-            started.deliverMessage(sender, message);
-        } else {
-            // No step is announced before every task has started.
+        if (!inbox.tryDeliver(sender, message)) {
             postEvent(task -> task.onMessage(sender, message));
         }
     }
 
     /** Delivers a catalog in which this task's generation is still active or a standby. */
     public void deliverCatalog(Catalog catalog) {
-        postEvent(task -> task.onCatalog(catalog));
+        scope.execute(() -> {
+            inbox.onCatalog(catalog);
+            if (joining) {
+                tryStartReplica(catalog);
+            } else {
+                runEvent(task -> task.onCatalog(catalog));
+            }
+        });
+    }
+
+    /** Any thread may call it. */
+    public CopyStatus sampleCopyStatus() {
+        RunningTask started = running;
+        StepFeed feed = inbox.getFeed();
+        return new CopyStatus(
+                assignment.id(),
+                feed.getAgreedNumber(),
+                feed.getInputStart(),
+                started == null ? null : started.findPause(),
+                started != null && started.isOutputFull() ? 0 : feed.measureStepAgeMillis());
+    }
+
+    private void tryStartReplica(Catalog catalog) {
+        TaskId id = assignment.id();
+        DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(id.dataflowId()));
+        Generation generation = Objects.requireNonNull(dataflow.generation());
+        generation
+                .replication()
+                .findReplica(id.generation())
+                .filter(replica -> replica.checkpoint() != null)
+                .ifPresent(replica -> {
+                    joining = false;
+                    assignment = new TaskAssignment(id, dataflow.withGeneration(generation.viewFromReplica(replica)));
+                    startShards(catalog, generation.writers().current());
+                });
     }
 
     /**
@@ -143,7 +194,7 @@ public final class Task {
                 // The active generation is held too, and must not wait while a standby reads its checkpoint.
                 deferredEvents.add(task -> holdTask(task, version, includeReader, (_, _) -> {}));
                 acknowledge.accept(Long.MIN_VALUE, List.of());
-            } else {
+            } else if (running.canHold()) {
                 holdTask(running, version, includeReader, acknowledge);
             }
         });
@@ -167,10 +218,6 @@ public final class Task {
     /** Returns true once {@link #stop} has been called. */
     public boolean isReleased() {
         return released;
-    }
-
-    public Generation getGeneration() {
-        return assignment.getGeneration();
     }
 
     /** Returns the steps that this task has committed last. */
@@ -253,12 +300,14 @@ public final class Task {
     }
 
     private void postEvent(Consumer<RunningTask> event) {
-        scope.execute(() -> {
-            if (running == null) {
-                deferredEvents.add(event);
-            } else {
-                event.accept(running);
-            }
-        });
+        scope.execute(() -> runEvent(event));
+    }
+
+    private void runEvent(Consumer<RunningTask> event) {
+        if (running == null) {
+            deferredEvents.add(event);
+        } else {
+            event.accept(running);
+        }
     }
 }

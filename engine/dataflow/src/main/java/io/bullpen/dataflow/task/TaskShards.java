@@ -68,7 +68,7 @@ final class TaskShards {
         return Futures.collectAll(listActors().stream().map(this::suspendShard).toList())
                 .thenApply(shards -> new SuspensionReport(
                         task.id().dataflowId(),
-                        task.getGeneration().number(),
+                        task.id().generation(),
                         journal,
                         committed,
                         shards.stream().flatMap(Optional::stream).toList()));

@@ -24,7 +24,7 @@ class CheckpointTimerTest {
         CheckpointTimer timer = new CheckpointTimer(new SimulatedProcess(simulator).createThread(), Position.atTime(0));
         timer.completeCheckpoint(0, 123);
         simulator.runFor(5000);
-        timer.openCheckpoint(Position.atTime(1));
+        timer.openCheckpoint(1, Position.atTime(1));
         timer.completeCheckpoint(supersededBytes, 123 + 5 * eventsPerSecond);
 
         assertThat(timer.getAffordableIntervalMillis()).isEqualTo(expectedMillis);

@@ -65,6 +65,8 @@ final class GraphDriver {
     /** All tasks of the first replica, and then those of the second. */
     private List<DrivenTask> tasks = List.of();
 
+    private PhysicalPlan plan;
+
     private final class DrivenTask {
         private final List<BoxedSource> sources = workload.streams().stream()
                 .map(table -> new BoxedSource(table, random))
@@ -74,6 +76,7 @@ final class GraphDriver {
         private final PageStore pages = new PageStore(
                 new MemoryAccount(memoryRandom.nextBoolean() ? 1L << 40 : 1L << memoryRandom.nextInt(10, 20), 1),
                 new DiskAccount(Path.of(System.getProperty("java.io.tmpdir")), 1));
+        private GraphContext context;
         private TaskGraph graph;
     }
 
@@ -116,8 +119,10 @@ final class GraphDriver {
             if (checkpoint && random.nextInt(4) == 0) {
                 startTasks(endNanos);
             } else if (planChange) {
-                PhysicalPlan plan = scenario.buildPlan(endNanos, getTaskCount());
+                plan = scenario.buildPlan(endNanos, getTaskCount());
                 tasks.forEach(task -> task.graph = task.graph.switchPlan(plan, scenario.getReferenceRows()));
+            } else if (checkpoint && replicaCount > 1) {
+                replaceReplica(memoryRandom.nextInt(tasks.size()));
             }
             start = end;
         }
@@ -146,13 +151,27 @@ final class GraphDriver {
         return ends;
     }
 
+    /** Replaces one task by one that restores the state of its other replica, and so lacks whatever the running graphs remember beyond that. */
+    private void replaceReplica(int index) {
+        DrivenTask replaced = tasks.get(index);
+        DrivenTask started = new DrivenTask();
+        started.context = new GraphContext(
+                replaced.context.location(), started.pages, replaced.context.exchanges(), queue, queue, () -> 0);
+        started.graph = OperatorGraph.create(plan, scenario.getReferenceRows(), started.context);
+        started.graph.restoreState(readFiles(tasks.get((index + getTaskCount()) % tasks.size()), started));
+        replaced.pages.close();
+        tasks = tasks.stream()
+                .map(task -> task.equals(replaced) ? started : task)
+                .toList();
+    }
+
     /** Replaces the tasks by a random number of new ones, which restore the last checkpoint. */
     private void startTasks(long timeNanos) {
         int taskCount = random.nextInt(1, random.nextBoolean() ? 4 : 9);
         List<DrivenTask> started = Stream.generate(DrivenTask::new)
                 .limit((long) replicaCount * taskCount)
                 .toList();
-        PhysicalPlan plan = scenario.buildPlan(timeNanos, taskCount);
+        plan = scenario.buildPlan(timeNanos, taskCount);
         Map<Integer, ExchangeResources> resourcesByWorker = new HashMap<>();
         for (int index = 0; index < started.size(); index++) {
             int worker = index % taskCount / TASKS_PER_WORKER;
@@ -173,6 +192,7 @@ final class GraphDriver {
                 graph.restoreState(readFiles(tasks.get(drawReplica(earlier)), reader));
             }
             reader.graph = graph;
+            reader.context = context;
         }
         tasks.forEach(task -> task.pages.close());
         tasks = started;
@@ -300,8 +320,9 @@ final class GraphDriver {
                 new StoredState(reader.pages.getStateStore(), tasks.indexOf(writer) % getTaskCount(), getTaskCount());
         state.addFile(PageList.of(writer.stateFile)).getPageFiles().forEach((number, file) -> {
             file.retire();
-            file.setSource(() -> PageFileCodec.decompressPages(writer.pageFiles.get(number)));
-            reader.pageFiles.put(file.getNumber(), writer.pageFiles.get(number));
+            ByteSlice stored = writer.pageFiles.get(number);
+            file.setSource(() -> PageFileCodec.decompressPages(stored));
+            reader.pageFiles.put(file.getNumber(), stored);
         });
         return state;
     }

@@ -18,7 +18,9 @@ final class FailureDetector {
     /** True if the leader's own link to the worker has failed since the last heartbeat. */
     private boolean unreachable;
 
-    /** True if the worker no longer hears from a peer, or from the log while the leader does. */
+    private boolean silentPeer;
+
+    /** True if the worker no longer hears from the log while the leader does. */
     private boolean disconnected;
 
     /** When the oldest unanswered probe was sent. */
@@ -50,8 +52,8 @@ final class FailureDetector {
         }
         heartbeatMillis = nowMillis;
         unreachable = false;
-        disconnected = heartbeat.silentPeer()
-                || (leaderConnectedToLog && !heartbeat.connectedToLog() && !heartbeat.throttled());
+        silentPeer = heartbeat.silentPeer();
+        disconnected = leaderConnectedToLog && !heartbeat.connectedToLog() && !heartbeat.throttled();
         deadlineMillis = nowMillis + timeouts.computeHeartbeatTimeoutMillis();
     }
 
@@ -99,8 +101,13 @@ final class FailureDetector {
                 || (probeMillis != null && nowMillis > probeMillis + 3 * timeouts.computeHeartbeatTimeoutMillis());
     }
 
-    /** Returns true if the worker may have failed. {@code assignedWorkerCount} determines the interval of its heartbeats. */
-    boolean isSuspected(int assignedWorkerCount) {
+    /** Returns true if the worker no longer hears from another one, which may be the fault of either. */
+    boolean hasSilentPeer() {
+        return silentPeer && !timeouts.isCongested();
+    }
+
+    /** Returns true if the worker itself may have failed. {@code assignedWorkerCount} determines the interval of its heartbeats. */
+    boolean isUnresponsive(int assignedWorkerCount) {
         return unreachable
                 || (!timeouts.isCongested()
                         && (disconnected

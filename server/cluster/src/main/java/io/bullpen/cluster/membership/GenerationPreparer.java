@@ -28,6 +28,9 @@ interface GenerationPreparer {
     CompletableFuture<Preparation> prepareStops(
             Catalog catalog, DataflowEntry dataflow, List<NodeMessage.GenerationFailure> failures);
 
+    /** Is {@link #prepareGeneration} for the owners that a pending promotion replaces. The other tasks keep committing. */
+    CompletableFuture<Preparation> preparePromotion(Catalog catalog, DataflowEntry dataflow);
+
     /** Returns those topics of {@code dataflow}, of any kind, that lack running replicas. */
     CompletableFuture<List<String>> listUnwritableTopics(Catalog catalog, DataflowEntry dataflow);
 

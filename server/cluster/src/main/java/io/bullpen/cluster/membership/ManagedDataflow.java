@@ -45,6 +45,10 @@ final class ManagedDataflow {
     private final LinkBackoff linkBackoff;
     private final SuspendedGeneration suspended;
 
+    private final ReplicaMonitor replicaMonitor;
+    private final FailoverPolicy failover;
+    private final ReplicaPolicy replicas;
+    private final Promotion promotion;
     private StandbyPolicy standbys;
     private TopicIsolation isolation;
     private List<NodeMessage.GenerationFailure> queryFailures = List.of();
@@ -70,6 +74,10 @@ final class ManagedDataflow {
         linkBackoff = new LinkBackoff(term);
         suspended = new SuspendedGeneration(term, membership);
         policy = new RestartPolicy(term, membership, backoff);
+        replicaMonitor = new ReplicaMonitor(term, membership);
+        failover = new FailoverPolicy(term, membership, replicaMonitor);
+        replicas = new ReplicaPolicy(term, membership, replicaMonitor, new StartCheckpoint(term, preparer, sender));
+        promotion = new Promotion(term, membership, preparer, preparationListener);
         standbys = new StandbyPolicy(term, membership, preparer, linkBackoff, sender);
         isolation = new TopicIsolation(term, preparer, preparationListener);
     }
@@ -151,7 +159,10 @@ final class ManagedDataflow {
                         prepared -> isAwaited(successor)
                                 ? List.of()
                                 : completeTakeover(catalog, dataflow, successor, prepared, status));
-            case GenerationState.Promoting _ -> proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED);
+            case GenerationState.Promoting _ ->
+                isAwaited(generation.assumePromotion())
+                        ? List.of()
+                        : inspectPromotion(catalog, dataflow, generation, status);
             case GenerationState.Standby _ ->
                 throw new IllegalStateException(
                         "the latest generation of dataflow %d is a standby".formatted(dataflow.id()));
@@ -169,9 +180,11 @@ final class ManagedDataflow {
             ClusterStatus status,
             Supplier<SlotAllocator> allocator) {
         queryFailures = List.of();
-        Optional<DataflowChange> failover = standbys.pollFailover(catalog, dataflow, active, status);
-        if (failover.isPresent()) {
-            return List.of(failover.get().forDataflow(dataflow.id()));
+        replicaMonitor.onStatus(dataflow, active, status);
+        Optional<DataflowChange> takeover = standbys.pollFailover(catalog, dataflow, active, status)
+                .or(() -> failover.pollPromotion(catalog, dataflow, active, status));
+        if (takeover.isPresent()) {
+            return List.of(takeover.get().forDataflow(dataflow.id()));
         }
         Optional<RestartPolicy.Restart> restart = policy.inspectGeneration(dataflow, active);
         if (restart.isPresent()) {
@@ -200,9 +213,29 @@ final class ManagedDataflow {
             boolean checkpointed = status.listTasks(dataflow).stream().anyMatch(task -> task.lastCheckpoint() != null);
             backoff.onRunning(checkpointed, term.getElapsedMillis());
         }
-        return standbys.pollPlacement(catalog, dataflow, active, status, allocator.get()).stream()
-                .map(change -> change.forDataflow(dataflow.id()))
-                .toList();
+        SlotAllocator slots = allocator.get();
+        return listChanges(
+                dataflow,
+                replicas.appliesTo(catalog, active, slots)
+                        ? replicas.pollChange(catalog, dataflow, active, status, slots)
+                        : standbys.pollPlacement(catalog, dataflow, active, status, slots));
+    }
+
+    /** An open transaction of another failed owner would keep the positions from being read, so that one joins the promotion. */
+    private List<CatalogChange> inspectPromotion(
+            Catalog catalog, DataflowEntry dataflow, Generation active, ClusterStatus status) {
+        replicaMonitor.onStatus(dataflow, active, status);
+        Optional<DataflowChange> extension = failover.pollPromotion(catalog, dataflow, active, status);
+        if (extension.isPresent()) {
+            return listChanges(dataflow, extension);
+        }
+        return policy.inspectGeneration(dataflow, active.assumePromotion())
+                .map(restart -> proposeGeneration(dataflow, restart))
+                .orElseGet(() -> listChanges(dataflow, promotion.pollChange(catalog, dataflow, active, status)));
+    }
+
+    private static List<CatalogChange> listChanges(DataflowEntry dataflow, Optional<DataflowChange> change) {
+        return change.stream().map(each -> each.forDataflow(dataflow.id())).toList();
     }
 
     private List<CatalogChange> proposeIf(boolean due, DataflowEntry dataflow) {

@@ -4,8 +4,11 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.FailedWorker;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.TaskCopy;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.dataflow.protocol.CopyStatus;
+import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.environment.Scheduler;
 import java.util.Comparator;
 import java.util.List;
@@ -59,6 +62,11 @@ public final class Membership {
         heartbeat.failures().stream()
                 .flatMap(failure -> FailureReports.streamUnreachable(members, failure))
                 .forEach(peer -> peer.getDetector().requireConfirmation());
+        heartbeat
+                .failedLinks()
+                .forEach(link -> members.values().stream()
+                        .filter(peer -> peer.getAddress().equals(link.address()))
+                        .forEach(peer -> peer.getDetector().requireConfirmation()));
     }
 
     /** Returns the message that ends {@code worker}, if the owner of its ID has outlived its start and is not about to exit. */
@@ -171,7 +179,46 @@ public final class Membership {
      * @param assignedWorkerCount determines the interval of the heartbeats
      */
     boolean isSuspected(Generation.TaskSlot slot, int assignedWorkerCount) {
-        return isLost(slot) || testMember(slot, member -> member.getDetector().isSuspected(assignedWorkerCount));
+        return isUnresponsive(slot, assignedWorkerCount) || hasSilentPeer(slot);
+    }
+
+    /** Is {@link #isSuspected} without the failures that may be another worker's. */
+    boolean isUnresponsive(Generation.TaskSlot slot, int assignedWorkerCount) {
+        return isLost(slot) || testMember(slot, member -> member.getDetector().isUnresponsive(assignedWorkerCount));
+    }
+
+    boolean hasSilentPeer(Generation.TaskSlot slot) {
+        return testMember(slot, member -> member.getDetector().hasSilentPeer());
+    }
+
+    /** Returns true if the tasks of {@code generation} exchange rows without relays. */
+    boolean isSingleRow(Generation generation) {
+        return testMember(
+                generation.tasks().getFirst(),
+                member -> generation.tasks().size() <= member.getIdentity().maxSingleRowTasks());
+    }
+
+    Optional<CopyStatus> findCopyStatus(int dataflowId, TaskCopy copy) {
+        return streamHeartbeat(copy.slot())
+                .flatMap(heartbeat -> heartbeat.copies().stream())
+                .filter(status -> status.task().equals(TaskId.of(dataflowId, copy)))
+                .findFirst();
+    }
+
+    /** Returns the failed links whose ends are both in {@code generation}. */
+    List<NodeMessage.FailedLink> listFailedLinks(int dataflowId, Generation generation) {
+        List<TaskCopy> copies = generation.listTaskCopies();
+        Set<TaskId> ids =
+                copies.stream().map(copy -> TaskId.of(dataflowId, copy)).collect(Collectors.toSet());
+        return copies.stream()
+                .flatMap(copy -> streamHeartbeat(copy.slot()))
+                .flatMap(heartbeat -> heartbeat.failedLinks().stream())
+                .filter(link -> ids.contains(link.sender()) && ids.contains(link.receiver()))
+                .toList();
+    }
+
+    private Stream<NodeMessage.Heartbeat> streamHeartbeat(Generation.TaskSlot slot) {
+        return Stream.ofNullable(members.get(slot.workerId())).map(Member::getHeartbeat);
     }
 
     /** Returns the longest round trip between two workers of {@code copy}, if it has a standby or is one. */

@@ -90,6 +90,18 @@ public record RecoveryReader(LogService log, Namespace namespace, QueryIsolator 
     }
 
     @Override
+    public CompletableFuture<Preparation> preparePromotion(Catalog catalog, DataflowEntry dataflow) {
+        Generation active = Objects.requireNonNull(dataflow.generation());
+        List<String> writerIds = createWriters()
+                .listWriterIds(
+                        dataflow,
+                        task -> active.replication().listPromoted().stream()
+                                .anyMatch(replica -> replica.task() == task));
+        return readPreparation(
+                catalog, dataflow, active, writerIds, startFence(catalog, dataflow, writerIds), List.of());
+    }
+
+    @Override
     public CompletableFuture<List<String>> listUnwritableTopics(Catalog catalog, DataflowEntry dataflow) {
         return log.isQuotaExceeded()
                 ? CompletableFuture.completedFuture(List.of())

@@ -4,6 +4,7 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.QueryGroup;
+import io.bullpen.catalog.Replication;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.catalog.StreamTiming;
 import io.bullpen.catalog.TaskDemand;
@@ -112,6 +113,14 @@ final class SlotAllocator {
         return chooseReplicaSlots(dataflow.listCopies(), avoidedWorkerIds);
     }
 
+    /** Returns the workers that could have a replica of a task, the least loaded first, with a shard for each thread that it may use. */
+    List<Generation.TaskSlot> listReplicaWorkers() {
+        return ThreadLoads.groupThreads(threads.streamThreads()
+                .filter(selectReplicaThreads(List.of()))
+                .sorted(Comparator.comparing(WorkerThread::load, ThreadLoads.Load.ORDER))
+                .toList());
+    }
+
     /** Returns true if a replica that replaced {@code standby} would have other workers. */
     boolean hasAlternative(Generation standby) {
         Set<String> workerIds = standby.listWorkerIds();
@@ -168,7 +177,7 @@ final class SlotAllocator {
                 && (replicaCount != null || thread.load().primaryCount() == 0);
     }
 
-    private int getMaxCopyCount() {
+    int getMaxCopyCount() {
         return Objects.requireNonNullElse(replicaCount, AUTO_REPLICA_COUNT);
     }
 
@@ -209,7 +218,19 @@ final class SlotAllocator {
             fittedCount += workerThreadCount;
             replicableCount = Math.max(replicableCount, Math.min(fittedCount, threadShare - fittedCount));
         }
-        return getMaxCopyCount() > 1 && replicableCount >= minCount ? replicableCount : fittedCount;
+        if (getMaxCopyCount() > 1 && replicableCount >= minCount) {
+            return replicableCount;
+        }
+        // Growing onto the remaining workers would end the replicas that are left, and divide all state again while one
+        // worker is missing.
+        Generation current = dataflow.generation();
+        int replicatedCount =
+                (current != null && current.active() && !current.replication().equals(Replication.NONE))
+                        ? current.countShards()
+                        : 0;
+        return (getMaxCopyCount() > 1 && replicatedCount >= Math.max(1, minCount))
+                ? Math.min(replicatedCount, fittedCount)
+                : fittedCount;
     }
 
     /**

@@ -192,10 +192,10 @@ final class StandbyPolicy {
     }
 
     /** A standby learns from the active sequencer that it is current, so it may not know if that one is slow. */
-    private boolean isUpToDate(DataflowEntry dataflow, Generation standby, ClusterStatus status) {
+    static boolean isUpToDate(DataflowEntry dataflow, Generation standby, ClusterStatus status) {
         TaskStatus.StandbyStatus progress = status.findStandbyStatus(dataflow, standby);
         return progress.isCurrent()
-                || (getMonitor(standby).canReplaceFailed()
+                || (progress.lagMillis() < Long.MAX_VALUE
                         && status.isRunning(dataflow)
                         && progress.computed().timeNanos() >= status.findCommittedNanos(dataflow));
     }
@@ -257,7 +257,7 @@ final class StandbyPolicy {
         return new DataflowChange.ProposeTakeover(standby.number());
     }
 
-    private static boolean hasBacklog(DataflowEntry dataflow, ClusterStatus status) {
+    static boolean hasBacklog(DataflowEntry dataflow, ClusterStatus status) {
         return status.listTasks(dataflow).stream()
                         .mapToLong(TaskStatus::countUnreadRecords)
                         .sum()

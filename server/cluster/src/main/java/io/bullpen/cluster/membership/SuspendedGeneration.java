@@ -6,12 +6,12 @@ import io.bullpen.catalog.Generation;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.protocol.SuspensionReport;
 import io.bullpen.environment.Scheduler;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
 
 /** Collects what the workers of one dataflow have kept of its last active generation, and offers that to the proposed one. */
 final class SuspendedGeneration {
@@ -77,13 +77,14 @@ final class SuspendedGeneration {
     }
 
     private Map<Generation.TaskSlot, SuspensionReport> selectReports(Generation proposed) {
+        Map<Generation.TaskSlot, Integer> numbersByWorker = new HashMap<>();
+        proposed.listOwners()
+                .forEach(owner ->
+                        numbersByWorker.put(owner.slot().withShardCount(0), proposed.getWriterNumber(owner.task())));
         Map<Generation.TaskSlot, SuspensionReport> selected = new LinkedHashMap<>(reportsByWorker);
-        selected.keySet()
-                .retainAll(proposed.tasks().stream()
-                        .map(slot -> slot.withShardCount(0))
-                        .collect(Collectors.toSet()));
-        selected.values()
-                .removeIf(report -> report.generation() != proposed.recovery().generationNumber());
+        selected.entrySet()
+                .removeIf(report -> numbersByWorker.getOrDefault(report.getKey(), 0)
+                        != report.getValue().generation());
         return selected;
     }
 

@@ -20,7 +20,7 @@ import java.util.List;
  * <pre>
  * control: | 0 | JSON |
  * bundle:  | 1 | header length: int32 | header | the rows and records of all shuffle messages |
- * header:  | dataflow | generation | receiver | incarnation | sender: generation, index | step | stage | round | relayed: byte | continued: byte | shuffle message* |
+ * header:  | dataflow | generation | receiver | incarnation | sender: generation, index | step | sequencer | stage | round | relayed: byte | continued: byte | shuffle message* |
  * shuffle message:  | sender | receiver | row bytes | n | n x (query, output, row count, record bytes) |
  * </pre>
  */
@@ -64,6 +64,7 @@ public final class NodeCodec {
         header.writeVarint(sender.generation());
         header.writeVarint(sender.index());
         header.writeVarint(bundle.step());
+        header.writeVarint(bundle.sequencerNumber());
         header.writeVarint(bundle.stage());
         header.writeVarint(bundle.round());
         header.writeByte(bundle.relayed() ? 1 : 0);
@@ -98,6 +99,7 @@ public final class NodeCodec {
         long incarnation = header.readVarint();
         TaskId sender = new TaskId(receiver.dataflowId(), header.readVarintAsInt(), header.readVarintAsInt());
         long step = header.readVarint();
+        int sequencerNumber = header.readVarintAsInt();
         int stage = header.readVarintAsInt();
         int round = header.readVarintAsInt();
         boolean relayed = header.readByte() != 0;
@@ -110,7 +112,7 @@ public final class NodeCodec {
                 receiver,
                 incarnation,
                 sender,
-                new TaskMessage.Bundle(step, stage, round, relayed, continued, shuffleMessages));
+                new TaskMessage.Bundle(step, sequencerNumber, stage, round, relayed, continued, shuffleMessages));
     }
 
     private static ShuffleMessage decodeMessage(ByteReader header, ByteReader body) {

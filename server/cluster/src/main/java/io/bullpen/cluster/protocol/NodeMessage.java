@@ -2,6 +2,7 @@ package io.bullpen.cluster.protocol;
 
 import io.bullpen.catalog.ClockLead;
 import io.bullpen.dataflow.graph.OperatorProfile;
+import io.bullpen.dataflow.protocol.CopyStatus;
 import io.bullpen.dataflow.protocol.SuspensionReport;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
@@ -29,6 +30,7 @@ public sealed interface NodeMessage {
      * @param warming true until the worker has run the current plans on synthetic rows
      * @param cpu what the worker has received from its machine since its previous heartbeat
      * @param failures the generations in which a task of this worker has failed
+     * @param failedLinks those that a replica can make unnecessary, and that have therefore stopped no task
      */
     record Heartbeat(
             WorkerIdentity worker,
@@ -41,8 +43,13 @@ public sealed interface NodeMessage {
             boolean warming,
             CpuSample cpu,
             List<TaskStatus> tasks,
-            List<GenerationFailure> failures)
+            List<GenerationFailure> failures,
+            List<CopyStatus> copies,
+            List<FailedLink> failedLinks)
             implements NodeMessage {}
+
+    /** Messages from {@code sender} to {@code receiver} at {@code address} may have been lost, so one of them must leave its generation. */
+    record FailedLink(TaskId sender, TaskId receiver, String address) {}
 
     /** Carries a message for the process with {@code leaderToken}. Any other process at its address ignores it. */
     record LeaderEnvelope(String leaderToken, NodeMessage message) implements NodeMessage {}

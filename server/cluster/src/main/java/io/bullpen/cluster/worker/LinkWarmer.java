@@ -37,6 +37,7 @@ final class LinkWarmer {
         for (int index = 0; index < BUNDLES_PER_STEP; index++) {
             var bundle = new TaskMessage.Bundle(
                     index,
+                    0,
                     random.nextInt(3),
                     0,
                     random.nextBoolean(),

@@ -51,8 +51,8 @@ final class SuspendedTasks {
                         ? next.recovery().resumption() != null
                                 && task.getSuspension().isDone()
                         : next.getState() instanceof GenerationState.Proposed
-                                && next.recovery().generationNumber()
-                                        == task.getGeneration().number());
+                                && id.index() < next.tasks().size()
+                                && next.getWriterNumber(id.index()) == id.generation());
         if (resumable) {
             task.suspend();
             Optional.ofNullable(tasksByDataflow.put(id.dataflowId(), task)).ifPresent(Task::stop);

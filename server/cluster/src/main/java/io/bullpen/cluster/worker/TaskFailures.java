@@ -3,6 +3,7 @@ package io.bullpen.cluster.worker;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.data.QueryException;
 import io.bullpen.dataflow.graph.OperatorException;
+import io.bullpen.dataflow.protocol.CopyOutdatedException;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.log.LogException;
@@ -28,6 +29,7 @@ final class TaskFailures {
         if (permanent
                 || failure instanceof LogException
                 || failure instanceof UncheckedIOException
+                || failure instanceof CopyOutdatedException
                 || failure instanceof MemoryExhaustedException) {
             LOGGER.warn("Stopped {}: {}", task, failure.getMessage());
         } else {
@@ -36,6 +38,7 @@ final class TaskFailures {
         boolean explained = permanent
                 || failure instanceof LogException
                 || failure instanceof OperatorException
+                || failure instanceof CopyOutdatedException
                 || failure instanceof MemoryExhaustedException;
         return new NodeMessage.GenerationFailure(
                 task.dataflowId(),

@@ -80,6 +80,7 @@ public final class Worker implements AutoCloseable {
 
     private final Map<TaskId, NodeMessage.GenerationFailure> failures = new LinkedHashMap<>();
 
+    private final FailedLinks failedLinks = new FailedLinks();
     private final Set<NodeMessage.HoldRequest> deferredHolds = new LinkedHashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private final AtomicInteger dueBenchmarkCount = new AtomicInteger();
@@ -204,6 +205,7 @@ public final class Worker implements AutoCloseable {
             }
         }
         failures.keySet().retainAll(tasks.keySet());
+        stopUnlinkedTasks(catalog);
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
             dataflow.listRunningGenerations().forEach(copy -> startAssignedTasks(dataflow, copy, catalog));
         }
@@ -398,20 +400,30 @@ public final class Worker implements AutoCloseable {
     }
 
     private void onLinkFailure(String address) {
-        tasks.forEach((id, task) -> {
-            if (task.getGeneration().tasks().stream()
-                    .anyMatch(slot -> slot.address().equals(address))) {
-                task.suspend();
-                recordFailure(
-                        id,
-                        new NodeMessage.GenerationFailure(
-                                id.dataflowId(),
-                                id.generation(),
-                                "the link to " + address + " failed",
-                                /* permanent= */ false,
-                                List.of(address)));
-            }
-        });
+        Catalog catalog = catalogLog.getCatalog();
+        boolean added = false;
+        for (TaskId task : tasks.keySet()) {
+            added |= failedLinks.addLinks(catalog, task, address);
+        }
+        stopUnlinkedTasks(catalog);
+        if (added && !failedLinks.listLinks().isEmpty()) {
+            sendHeartbeat();
+        }
+    }
+
+    private void stopUnlinkedTasks(Catalog catalog) {
+        for (NodeMessage.FailedLink link : failedLinks.takeFatalLinks(catalog)) {
+            TaskId id = link.sender();
+            Optional.ofNullable(tasks.get(id)).ifPresent(Task::suspend);
+            recordFailure(
+                    id,
+                    new NodeMessage.GenerationFailure(
+                            id.dataflowId(),
+                            id.generation(),
+                            "the link to " + link.address() + " failed",
+                            /* permanent= */ false,
+                            List.of(link.address())));
+        }
     }
 
     private void recordFailure(TaskId task, NodeMessage.GenerationFailure failure) {
@@ -470,7 +482,9 @@ public final class Worker implements AutoCloseable {
                                     : listStatuses().stream()
                                             .map(TaskStatus::withoutLoads)
                                             .toList(),
-                            List.copyOf(failures.values())));
+                            List.copyOf(failures.values()),
+                            tasks.values().stream().map(Task::sampleCopyStatus).toList(),
+                            failedLinks.listLinks()));
         }
     }
 

@@ -153,6 +153,11 @@ class GenerationManagerTest extends MembershipFixture implements GenerationPrepa
     }
 
     @Override
+    public CompletableFuture<Preparation> preparePromotion(Catalog current, DataflowEntry dataflow) {
+        throw new AssertionError("no task has a replica");
+    }
+
+    @Override
     public CompletableFuture<List<String>> listUnwritableTopics(Catalog current, DataflowEntry dataflow) {
         throw new AssertionError("no task has reported a slow commit");
     }

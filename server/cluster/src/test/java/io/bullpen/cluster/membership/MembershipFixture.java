@@ -39,7 +39,9 @@ abstract class MembershipFixture {
                 false,
                 CpuSample.EMPTY,
                 List.of(),
-                failures);
+                failures,
+                List.of(),
+                List.of());
     }
 
     static StreamEntry createStream() {

@@ -3,8 +3,10 @@ package io.bullpen.cluster.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Position;
 import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.graph.output.OutputChunk;
+import io.bullpen.dataflow.protocol.CopyStatus;
 import io.bullpen.dataflow.protocol.ShuffleMessage;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
@@ -27,6 +29,7 @@ class NodeCodecFuzzTest {
                         new TaskId(1, 2, 4),
                         new TaskMessage.Bundle(
                                 5,
+                                2,
                                 6,
                                 1,
                                 false,
@@ -50,7 +53,9 @@ class NodeCodecFuzzTest {
                         false,
                         new CpuSample(6, 5, 4, 3, 2, 1),
                         List.of(),
-                        List.of(new NodeMessage.GenerationFailure(1, 2, "failed", false, List.of("peer:3")))));
+                        List.of(new NodeMessage.GenerationFailure(1, 2, "failed", false, List.of("peer:3"))),
+                        List.of(new CopyStatus(task, 2, Position.atTime(5), null, 0)),
+                        List.of(new NodeMessage.FailedLink(task, task, "peer:3"))));
 
         new Fuzzer(20_000, 16 << 20)
                 .runTarget(messages.map(NodeCodecFuzzTest::encodeMessage).toList(), NodeCodecFuzzTest::checkRoundTrip);

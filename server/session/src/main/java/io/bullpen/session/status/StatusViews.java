@@ -2,6 +2,7 @@ package io.bullpen.session.status;
 
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
+import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.control.ClusterStatus.WorkerStatus;
@@ -308,8 +309,8 @@ public record StatusViews(Catalog catalog, ReadAccess access, ClusterStatus stat
     public ResultTable listTasks() {
         record Row(String worker, TaskStatus task, Optional<CheckpointStatus> checkpoint) {}
         List<Row> rows = status.workers().stream()
-                .flatMap(worker -> worker.listActiveTasks().stream()
-                        .filter(this::isVisible)
+                .flatMap(worker -> worker.tasks().stream()
+                        .filter(task -> isWriter(task) && isVisible(task))
                         .map(task -> new Row(worker.id(), task, Optional.ofNullable(task.lastCheckpoint()))))
                 .toList();
         ResultTableBuilder<Row> builder = new ResultTableBuilder<>(rows)
@@ -339,6 +340,15 @@ public record StatusViews(Catalog catalog, ReadAccess access, ClusterStatus stat
                         "checkpoint_bytes",
                         row -> row.checkpoint().map(CheckpointStatus::byteCount).orElse(null))
                 .build();
+    }
+
+    /** A task that has been replaced stays in the last heartbeat of a paused worker, and its successor's still calls it a standby. */
+    private boolean isWriter(TaskStatus task) {
+        DataflowEntry dataflow = catalog.dataflows().get(task.dataflowId());
+        Generation generation = dataflow == null ? null : dataflow.generation();
+        return generation == null
+                ? task.standby() == null
+                : generation.getWriterNumber(task.taskIndex()) == task.generation();
     }
 
     private boolean isVisible(TaskStatus task) {

@@ -13,6 +13,7 @@ import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.lifecycle.lookup.CatalogLookup;
 import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.simulation.SimulatedLog;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Behavior that a scenario reaches only in some seeds, recognized at a version of its catalog. */
@@ -46,11 +47,15 @@ public enum Feature {
     ISOLATED_QUERY,
     SLOW_WORKER,
     RESUMED_SHARDS,
-    RESTORED_BESIDE_RESUMED_SHARDS;
+    RESTORED_BESIDE_RESUMED_SHARDS,
+    PROMOTION,
+    SEQUENCER_PROMOTION;
 
     boolean occursIn(Catalog catalog, SimulatedCluster cluster) {
         SimulatedLog log = cluster.getLog();
         return switch (this) {
+            case PROMOTION -> hasPromotedOwner(catalog, task -> task > 0);
+            case SEQUENCER_PROMOTION -> hasPromotedOwner(catalog, task -> task == 0);
             case SPLIT_KEYS ->
                 catalog.plans().values().stream()
                         .anyMatch(
@@ -181,6 +186,12 @@ public enum Feature {
     }
 
     /** The scenario's statements advance all partitions, and an added partition joins at offset 0. */
+    private static boolean hasPromotedOwner(Catalog catalog, Predicate<Integer> tasks) {
+        return catalog.dataflows().values().stream()
+                .anyMatch(dataflow -> dataflow.proposeGeneration().replication().ownerNumbers().keySet().stream()
+                        .anyMatch(tasks));
+    }
+
     private static boolean hasIdleAdvance(StreamEntry stream) {
         return stream.advances().size() < stream.partitionCount()
                 && stream.advances().stream().anyMatch(advance -> advance.offset() > 0);

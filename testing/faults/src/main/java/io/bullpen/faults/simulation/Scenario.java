@@ -76,6 +76,9 @@ public final class Scenario {
     private final boolean hasSlowMachines;
     private final boolean isolatesOften;
 
+    /** The tasks that get replicas, or 0. */
+    private final int replicatedTaskCount;
+
     /** The catalog forgets the bounds of expired records, which the reference still reads here. */
     private final Map<String, Set<ArrivalBound>> boundsByTable = new TreeMap<>();
 
@@ -132,6 +135,8 @@ public final class Scenario {
                 1 << random.nextInt(8, beginsWithStall ? 10 : 14),
                 random.nextInt(2, 6),
                 spillDirectory);
+        replicatedTaskCount =
+                Math.floorMod(seed, 4) == 3 && !movesShards ? Math.min(settings.maxSingleRowTasks(), 3) : 0;
         cluster = new SimulatedCluster(
                 simulator, settings, seed % 5 == 0 ? new GroupChooser(0, 1) : GroupChooser.DEFAULT);
         blobs = Math.floorMod(seed, 7) < 3 ? new SimulatedBlobStore(simulator) : null;
@@ -179,6 +184,11 @@ public final class Scenario {
             shardFaults.prepareCluster();
             feeds.forEach(feed -> feed.scheduleRecords(500, DURATION_MILLIS));
             scheduleRandomly(random.nextInt(3, 8), shardFaults::injectFault);
+        }
+        if (replicatedTaskCount > 0) {
+            var replicaFaults = new ReplicaFaults(simulator, cluster);
+            replicaFaults.addWorkers(replicatedTaskCount);
+            scheduleRandomly(random.nextInt(3, 10), replicaFaults::injectFault);
         }
         if (hasSlowMachines) {
             scheduleRandomly(random.nextInt(1, 5), new SlowFaults(simulator, cluster)::injectFault);

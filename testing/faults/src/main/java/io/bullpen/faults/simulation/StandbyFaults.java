@@ -3,7 +3,9 @@ package io.bullpen.faults.simulation;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
+import io.bullpen.catalog.GenerationState;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.catalog.TaskCopy;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
@@ -26,7 +28,7 @@ final class StandbyFaults {
     private final SimulatedCluster cluster;
     private final SimulatedClient client;
     private final RandomGenerator random;
-    private final Map<TaskId, List<Generation.TaskSlot>> slotsByGeneration = new HashMap<>();
+    private final Map<TaskId, List<Object>> assignmentsByCopy = new HashMap<>();
 
     private int remainingTakeoverFaults;
 
@@ -59,17 +61,24 @@ final class StandbyFaults {
         }
     }
 
-    /** Checks that no generation number is used for two assignments, and may disturb a takeover that has been proposed. */
+    /** Checks that no generation number is used for two assignments, and may disturb a takeover or a promotion that has been proposed. */
     void onCatalog(Catalog catalog) {
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
-            List<Generation> copies = dataflow.listCopies();
-            for (Generation copy : copies) {
-                TaskId first = new TaskId(dataflow.id(), copy.number(), 0);
-                if (!slotsByGeneration.computeIfAbsent(first, _ -> copy.tasks()).equals(copy.tasks())) {
-                    throw new AssertionError(first + " was assigned twice");
+            List<Generation> copies = dataflow.listRunningGenerations();
+            for (Generation generation : copies) {
+                for (TaskCopy copy : generation.listTaskCopies()) {
+                    TaskId id = TaskId.of(dataflow.id(), copy);
+                    List<Object> assignment =
+                            List.of(generation.number(), generation.tasks().size(), copy.slot());
+                    if (!assignmentsByCopy.computeIfAbsent(id, _ -> assignment).equals(assignment)) {
+                        throw new AssertionError(id + " was assigned twice");
+                    }
                 }
             }
-            if (!copies.isEmpty() && !copies.getFirst().active() && remainingTakeoverFaults > 0) {
+            if (!copies.isEmpty()
+                    && remainingTakeoverFaults > 0
+                    && (!copies.getFirst().active()
+                            || copies.getFirst().getState() instanceof GenerationState.Promoting)) {
                 remainingTakeoverFaults--;
                 simulator.schedule(
                         random.nextInt(MAX_TAKEOVER_FAULT_DELAY_MILLIS), () -> disturbTakeover(copies.getFirst()));
@@ -148,7 +157,7 @@ final class StandbyFaults {
 
     private void disturbTakeover(Generation successor) {
         switch (random.nextInt(4)) {
-            case 0 -> killNode(successor.tasks().getLast().workerId(), MAX_FAULT_MILLIS);
+            case 0 -> killNode(successor.listOwners().getLast().slot().workerId(), MAX_FAULT_MILLIS);
             case 1 -> killLeader();
             case 2 -> client.changePlans();
             default -> client.issueStatement();

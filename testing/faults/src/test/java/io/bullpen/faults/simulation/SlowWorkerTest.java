@@ -29,6 +29,10 @@ class SlowWorkerTest extends ClusterFixture implements ClusterInternals {
         SLOW_NETWORK
     }
 
+    SlowWorkerTest() {
+        super(createGridSettings());
+    }
+
     @ParameterizedTest
     @EnumSource
     void takesOverFromASlowWorkerAndReplacesTheStandbyWithoutIt(Cause cause) {

@@ -23,6 +23,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The active copy starts on "worker", and the standby on "spare". */
 class StandbyTest extends ClusterFixture implements ClusterInternals {
+    StandbyTest() {
+        super(createGridSettings());
+    }
+
     @BeforeEach
     void startCopies() {
         cluster.getNetwork().setLinkTimeoutMillis(1);
