@@ -35,7 +35,7 @@ final class PowerDivisor {
         long dividendLow = magnitudeLow + half;
         long top = dividendHigh >>> -shift;
         long middle = (dividendHigh << shift) | (dividendLow >>> -shift);
-        long quotientHigh = divideWords(top, middle);
+        long quotientHigh = top == 0 && Long.compareUnsigned(middle, normalized) < 0 ? 0 : divideWords(top, middle);
         long quotientLow = divideWords(middle - quotientHigh * normalized, dividendLow << shift);
         if (high < 0) {
             Decimals.storeChecked(Int128.subtractHigh(0, 0, quotientHigh, quotientLow), -quotientLow, target, row);

@@ -198,17 +198,22 @@ public final class MaskKernels {
         return end;
     }
 
-    /** Copies the rows of {@code mask} to the same rows of {@code target}. Both arrays are padded. */
-    public static void blendWords(RowMask mask, long[] source, long[] target) {
+    /**
+     * Writes to {@code target} the rows of {@code mask} from {@code source}, and the other rows from {@code other}. All arrays are padded.
+     *
+     * @param sourceBits is ANDed with the index of each block of 64 rows of {@code source}. With 0, a constant stays in the cache
+     */
+    public static void blendWords(RowMask mask, long[] source, int sourceBits, long[] other, long[] target) {
         long[] maskWords = mask.getWords();
         for (int index = 0, count = mask.getWordCount(); index < count; index++) {
             LongVector bits = LongVector.broadcast(LONGS, maskWords[index]);
+            int sourceStart = (index & sourceBits) * Long.SIZE;
             for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
                 int row = index * Long.SIZE + lane;
                 VectorMask<Long> absent =
                         bits.and(LongVector.fromArray(LONGS, ROW_BITS, lane)).eq(0);
-                LongVector.fromArray(LONGS, source, row)
-                        .blend(LongVector.fromArray(LONGS, target, row), absent)
+                LongVector.fromArray(LONGS, source, sourceStart + lane)
+                        .blend(LongVector.fromArray(LONGS, other, row), absent)
                         .intoArray(target, row);
             }
         }

@@ -1,5 +1,7 @@
 package io.bullpen.runtime.expression;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import io.bullpen.plan.expression.Literal;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
@@ -30,7 +32,10 @@ final class BranchReader implements ColumnReader {
     private final Supplier<RowMask> takenBuffer;
     private final Supplier<int[]> rowBuffer;
 
-    private record Branch(RowFilter condition, TileColumn values) {}
+    /** Has the words of all rows that a branch has taken. The first branch is copied together with the second. */
+    private long[] takenWords = {};
+
+    private record Branch(RowFilter condition, TileColumn values, boolean constant) {}
 
     BranchReader(ExpressionScope scope, Call call, Supplier<Vector> resultBuffer) {
         this.scope = scope;
@@ -43,13 +48,14 @@ final class BranchReader implements ColumnReader {
         for (Iterator<Expression> arguments = call.arguments().iterator(); arguments.hasNext(); ) {
             Expression argument = arguments.next();
             if (!arguments.hasNext()) {
-                branches.add(new Branch(_ -> {}, TileColumn.shareIn(scope, argument)));
+                branches.add(new Branch(_ -> {}, TileColumn.shareIn(scope, argument), argument instanceof Literal));
             } else if (call.function() == ScalarFunction.CASE) {
-                branches.add(new Branch(
-                        scope.bindPredicate(argument, this::storeError), TileColumn.shareIn(scope, arguments.next())));
-            } else {
+                RowFilter condition = scope.bindPredicate(argument, this::storeError);
+                Expression value = arguments.next();
+                branches.add(new Branch(condition, TileColumn.shareIn(scope, value), value instanceof Literal));
+} else {
                 TileColumn values = TileColumn.shareIn(scope, argument);
-                branches.add(new Branch(mask -> removeNulls(values.read(), mask, nullBuffer.get()), values));
+                branches.add(new Branch(mask -> removeNulls(values.read(), mask, nullBuffer.get()), values, argument instanceof Literal));
             }
         }
     }
@@ -67,14 +73,16 @@ final class BranchReader implements ColumnReader {
         RowMask remaining = remainingBuffer.get();
         RowMask taken = takenBuffer.get();
         remaining.selectAll(rowCount);
+takenWords = LongArrays.EMPTY_ARRAY;
         for (int i = 0; i < branches.size() && !remaining.isEmpty(); i++) {
             taken.copyFrom(remaining.getWords(), rowCount);
             branches.get(i).condition().filterRows(taken);
             if (!taken.isEmpty()) {
                 remaining.removeRows(taken.getWords());
-                copyRows(branches.get(i).values(), taken, result);
-            }
-        }
+                copyRows(branches.get(i), taken, result);
+}
+}
+copyTakenWords(result);
         borrower.returnBuffers();
         return result;
     }
@@ -91,16 +99,30 @@ final class BranchReader implements ColumnReader {
     }
 
     /** Copies the {@code taken} rows, and changes that mask. */
-    private void copyRows(TileColumn column, RowMask taken, Vector result) {
-        Vector values = column.read();
-        if (!values.isWide()) {
+    private void copyRows(Branch branch, RowMask taken, Vector result) {
+        Vector values = branch.values.read();
+        if (values.isWide()) {
+            copyTakenWords(result);
+        } else {
             long[] words = MaskKernels.padWords(values.getWords(), scope.getRowCount());
-            MaskKernels.blendWords(taken, words, result.getWords());
-            taken.removeRows(column.readPresentRows().getWords());
+            if (takenWords.length == 0) {
+                takenWords = words;
+            } else {
+                MaskKernels.blendWords(taken, words, branch.constant ? 0 : -1, takenWords, result.getWords());
+                takenWords = result.getWords();
+            }
+            taken.removeRows(branch.values.readPresentRows().getWords());
         }
-        int[] rows = rowBuffer.get();
+int[] rows = rowBuffer.get();
         for (int i = 0, count = taken.listRows(rows); i < count; i++) {
             VectorRows.copyRow(values, rows[i], result, rows[i]);
         }
+    }
+
+    private void copyTakenWords(Vector result) {
+        if (takenWords.length > 0 && takenWords != result.getWords()) {
+            System.arraycopy(takenWords, 0, result.getWords(), 0, scope.getRowCount());
+        }
+        takenWords = result.getWords();
     }
 }

@@ -301,7 +301,7 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
             }
             general = estimated;
         } else {
-            general = new KernelReader(this, call);
+            general = new KernelReader(this, call, resultBuffer);
         }
         return Fusion.isFusible(call) ? new FusedExpression(this, call, general, resultBuffer) : general;
     }

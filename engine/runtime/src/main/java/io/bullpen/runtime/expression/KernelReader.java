@@ -1,5 +1,8 @@
 package io.bullpen.runtime.expression;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.functions.Kernel;
 import io.bullpen.plan.expression.Call;
@@ -13,23 +16,36 @@ final class KernelReader implements ColumnReader {
     private final ExpressionScope scope;
     private final Kernel kernel;
     private final BoundColumns arguments;
-    private final Vector result;
-    private final StringResults.Member resultMember;
+    private final Supplier<Vector> resultBuffer;
+    /** Is null unless the result has strings, whose dictionary outlasts the batch. */
+private final StringResults.@Nullable Member resultMember;
 
-    KernelReader(ExpressionScope scope, Call call) {
+    KernelReader(ExpressionScope scope, Call call, Supplier<Vector> pooledBuffer) {
         this.scope = scope;
         kernel = Kernels.createKernel(call);
         int columnCount =
                 call.function() == ScalarFunction.IN ? 1 : call.arguments().size();
         arguments = new BoundColumns(call.arguments().subList(0, columnCount), scope);
-        result = new Vector(call.type());
-        resultMember = scope.getPool().getStringResults().addVector(result);
+        if (call.type().kind() == TypeKind.VARCHAR) {
+            Vector strings = new Vector(call.type());
+            resultBuffer = () -> strings;
+            resultMember = scope.getPool().getStringResults().addVector(strings);
+        } else {
+            resultBuffer = pooledBuffer;
+            resultMember = null;
+        }
     }
 
-    @Override
+@Override
     public Vector read() {
-        resultMember.resetVector(scope.getRowCount());
-        kernel.computeBatch(arguments.readVectors(), scope.getRowCount(), result);
+        Vector[] columns = arguments.readVectors();
+        Vector result = resultBuffer.get();
+        if (resultMember == null) {
+            result.reset(scope.getRowCount());
+        } else {
+            resultMember.resetVector(scope.getRowCount());
+        }
+        kernel.computeBatch(columns, scope.getRowCount(), result);
         return result;
     }
 }

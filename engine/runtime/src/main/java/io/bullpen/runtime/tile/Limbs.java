@@ -129,7 +129,7 @@ public final class Limbs {
         Vector remainders = buffers.getLast().get();
         remainders.fillRows(paddedRowCount, 0);
         long[] bits = remainders.getWords();
-        MaskKernels.blendWords(presentRows, values, bits);
+        MaskKernels.blendWords(presentRows, values, -1, bits, bits);
         while (count < MAX_COUNT) {
             exponent -= DOUBLE_BITS;
             if (extractLimb(bits, Math.scalb(1.5, exponent + 52), addLimb(exponent))) {
