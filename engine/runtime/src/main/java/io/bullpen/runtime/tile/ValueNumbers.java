@@ -25,6 +25,7 @@ public final class ValueNumbers {
     private @Nullable StringDictionary dictionary;
     private int[] numbers = {};
     private long epoch;
+private boolean hashesWords;
     /** The rows without a number since the epoch began, less an eighth of all rows, or 0. */
     private long excessMissCount;
 
@@ -41,16 +42,26 @@ public final class ValueNumbers {
         return numbers;
     }
 
-    /** Numbers the first {@code rowCount} rows of {@code values}, which is not wide, in {@code target}. */
-    void numberRows(Vector values, int rowCount, int[] target) {
+    /**
+     * Numbers the first {@code rowCount} rows of {@code values}, which is not wide, in {@code target}. Words whose magnitudes have only
+     * a few bits are their own numbers.
+     */
+    void numberRows(Vector values, int rowCount, int magnitudeBits, int[] target) {
         StringDictionary strings = values.getType().kind() == TypeKind.VARCHAR ? values.getDictionary() : null;
         // Values that no longer occur may occupy the slots.
-        if ((strings != null && !strings.equals(dictionary)) || excessMissCount > 64L * LIMIT) {
+        if ((strings != null && !strings.equals(dictionary)) || excessMissCount > 64L * LIMIT || (!hashesWords && magnitudeBits >= SLOT_BITS)) {
+hashesWords = magnitudeBits >= SLOT_BITS;
             dictionary = strings;
             clearSlots();
         }
         numbers = target;
         long[] rowWords = values.getWords();
+        if (!hashesWords) {
+            for (int row = 0; row < rowCount; row++) {
+                target[row] = ((int) rowWords[row] & ((1 << SLOT_BITS) - 1)) + 1;
+            }
+            return;
+        }
         long[] slotWords = words;
         for (int row = 0; row < rowCount; row++) {
             int slot = getSlot(rowWords[row]);
