@@ -1,19 +1,19 @@
 package io.bullpen.runtime.expression;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import io.bullpen.plan.expression.Literal;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.data.VectorRows;
 import io.bullpen.plan.expression.Call;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.MaskKernels;
 import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.tile.TileColumn;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -35,6 +35,8 @@ final class BranchReader implements ColumnReader {
     /** Has the words of all rows that a branch has taken. The first branch is copied together with the second. */
     private long[] takenWords = {};
 
+    private boolean resultHasTakenWords;
+
     private record Branch(RowFilter condition, TileColumn values, boolean constant) {}
 
     BranchReader(ExpressionScope scope, Call call, Supplier<Vector> resultBuffer) {
@@ -53,9 +55,12 @@ final class BranchReader implements ColumnReader {
                 RowFilter condition = scope.bindPredicate(argument, this::storeError);
                 Expression value = arguments.next();
                 branches.add(new Branch(condition, TileColumn.shareIn(scope, value), value instanceof Literal));
-} else {
+            } else {
                 TileColumn values = TileColumn.shareIn(scope, argument);
-                branches.add(new Branch(mask -> removeNulls(values.read(), mask, nullBuffer.get()), values, argument instanceof Literal));
+                branches.add(new Branch(
+                        mask -> removeNulls(values.read(), mask, nullBuffer.get()),
+                        values,
+                        argument instanceof Literal));
             }
         }
     }
@@ -73,16 +78,17 @@ final class BranchReader implements ColumnReader {
         RowMask remaining = remainingBuffer.get();
         RowMask taken = takenBuffer.get();
         remaining.selectAll(rowCount);
-takenWords = LongArrays.EMPTY_ARRAY;
+        takenWords = LongArrays.EMPTY_ARRAY;
+        resultHasTakenWords = false;
         for (int i = 0; i < branches.size() && !remaining.isEmpty(); i++) {
             taken.copyFrom(remaining.getWords(), rowCount);
             branches.get(i).condition().filterRows(taken);
             if (!taken.isEmpty()) {
                 remaining.removeRows(taken.getWords());
                 copyRows(branches.get(i), taken, result);
-}
-}
-copyTakenWords(result);
+            }
+        }
+        copyTakenWords(result);
         borrower.returnBuffers();
         return result;
     }
@@ -110,19 +116,21 @@ copyTakenWords(result);
             } else {
                 MaskKernels.blendWords(taken, words, branch.constant ? 0 : -1, takenWords, result.getWords());
                 takenWords = result.getWords();
+                resultHasTakenWords = true;
             }
             taken.removeRows(branch.values.readPresentRows().getWords());
         }
-int[] rows = rowBuffer.get();
+        int[] rows = rowBuffer.get();
         for (int i = 0, count = taken.listRows(rows); i < count; i++) {
             VectorRows.copyRow(values, rows[i], result, rows[i]);
         }
     }
 
     private void copyTakenWords(Vector result) {
-        if (takenWords.length > 0 && takenWords != result.getWords()) {
+        if (takenWords.length > 0 && !resultHasTakenWords) {
             System.arraycopy(takenWords, 0, result.getWords(), 0, scope.getRowCount());
         }
         takenWords = result.getWords();
+        resultHasTakenWords = true;
     }
 }

@@ -1,7 +1,5 @@
 package io.bullpen.runtime.expression;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.functions.Kernel;
@@ -10,6 +8,8 @@ import io.bullpen.plan.expression.ScalarFunction;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.StringResults;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates one call from the columns of its arguments. */
 final class KernelReader implements ColumnReader {
@@ -18,7 +18,7 @@ final class KernelReader implements ColumnReader {
     private final BoundColumns arguments;
     private final Supplier<Vector> resultBuffer;
     /** Is null unless the result has strings, whose dictionary outlasts the batch. */
-private final StringResults.@Nullable Member resultMember;
+    private final StringResults.@Nullable Member resultMember;
 
     KernelReader(ExpressionScope scope, Call call, Supplier<Vector> pooledBuffer) {
         this.scope = scope;
@@ -36,7 +36,7 @@ private final StringResults.@Nullable Member resultMember;
         }
     }
 
-@Override
+    @Override
     public Vector read() {
         Vector[] columns = arguments.readVectors();
         Vector result = resultBuffer.get();

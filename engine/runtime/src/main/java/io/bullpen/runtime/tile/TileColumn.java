@@ -137,7 +137,8 @@ public final class TileColumn {
         if (valueNumbers == null) {
             valueNumbers = new ValueNumbers();
         }
-        valueNumbers.numberRows(read(), scope.getRowCount(), countMagnitudeBits(read().getWords(), scope.getRowCount()), target);
+        valueNumbers.numberRows(
+                read(), scope.getRowCount(), countMagnitudeBits(read().getWords(), scope.getRowCount()), target);
         return valueNumbers;
     }
 }

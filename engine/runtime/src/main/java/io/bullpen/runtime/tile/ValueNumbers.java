@@ -25,7 +25,7 @@ public final class ValueNumbers {
     private @Nullable StringDictionary dictionary;
     private int[] numbers = {};
     private long epoch;
-private boolean hashesWords;
+    private boolean hashesWords;
     /** The rows without a number since the epoch began, less an eighth of all rows, or 0. */
     private long excessMissCount;
 
@@ -49,8 +49,10 @@ private boolean hashesWords;
     void numberRows(Vector values, int rowCount, int magnitudeBits, int[] target) {
         StringDictionary strings = values.getType().kind() == TypeKind.VARCHAR ? values.getDictionary() : null;
         // Values that no longer occur may occupy the slots.
-        if ((strings != null && !strings.equals(dictionary)) || excessMissCount > 64L * LIMIT || (!hashesWords && magnitudeBits >= SLOT_BITS)) {
-hashesWords = magnitudeBits >= SLOT_BITS;
+        if ((strings != null && !strings.equals(dictionary))
+                || excessMissCount > 64L * LIMIT
+                || (!hashesWords && magnitudeBits >= SLOT_BITS)) {
+            hashesWords = magnitudeBits >= SLOT_BITS;
             dictionary = strings;
             clearSlots();
         }

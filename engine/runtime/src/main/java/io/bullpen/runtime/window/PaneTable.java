@@ -25,6 +25,7 @@ final class PaneTable {
     private final Long2ObjectSortedMap<Pane> panes = new Long2ObjectRBTreeMap<>();
     private KeyTable keys;
     private long paneBytes;
+    private int keyIdLimit = Integer.MAX_VALUE;
 
     /** The emptied index of the last released pane, whose arrays the next pane reuses. */
     private GroupIndex spareIndex = new GroupIndex();
@@ -50,6 +51,11 @@ final class PaneTable {
     /** Sets the table to which the key IDs of all panes refer. */
     void setKeys(KeyTable newKeys) {
         keys = newKeys;
+    }
+
+    /** Keeps the indexes of the panes short while no row has a key ID from {@code limit} on. */
+    void setKeyIdLimit(int limit) {
+        keyIdLimit = limit;
     }
 
     KeyTable getKeys() {
@@ -90,7 +96,7 @@ final class PaneTable {
 
     /** Writes the group of each row of {@code batch}, which is that of {@code pane} for the row's element of {@code keyIds}. */
     void assignGroups(Pane pane, int[] keyIds, GroupedRows batch) {
-        pane.reserveKeys(keys.size(), batch.size());
+        pane.reserveKeys(Math.min(keys.size(), keyIdLimit), batch.size());
         pane.assignGroups(keyIds, batch);
     }
 

@@ -56,6 +56,7 @@ final class RowDeferrer {
     private @Nullable DeferredRows rows;
 
     private int[] columnIndexes = {};
+    private boolean hasManyGroups;
     private int smallPaneCount;
     private long loadedRowCount;
 
@@ -91,7 +92,11 @@ final class RowDeferrer {
 
     /** Returns true if this window and enough others have had many groups. */
     boolean requestStart() {
-        if (rows != null || !supportsInput || table.countGroups() < MIN_GROUP_COUNT || !table.hasFewStepPanes()) {
+        if (rows != null || !supportsInput) {
+            return false;
+        }
+        hasManyGroups |= table.countGroups() >= MIN_GROUP_COUNT;
+        if (!hasManyGroups || !table.hasFewStepPanes()) {
             return false;
         }
         if (shared == null) {
@@ -101,6 +106,12 @@ final class RowDeferrer {
         return shared.countCandidates() >= MIN_WINDOW_COUNT;
     }
 
+    /** Precedes a flush for lack of memory, which leaves a pane fewer groups than it would have had. */
+    void noteEarlyFlush() {
+        hasManyGroups |= table.getKeys().size() >= 2 * MIN_GROUP_COUNT && table.countGroups() >= MIN_GROUP_COUNT / 4;
+        smallPaneCount = 0;
+    }
+
     boolean shouldStop() {
         return rows != null && smallPaneCount >= MAX_SMALL_PANE_COUNT;
     }
@@ -108,6 +119,7 @@ final class RowDeferrer {
     void start() {
         rows = Objects.requireNonNull(shared);
         rows.addUsers(1);
+        table.setKeyIdLimit(1 << DeferredRows.BUCKET_BITS);
         columnIndexes = input.getColumns().stream().mapToInt(rows::addColumn).toArray();
         smallPaneCount = 0;
     }
@@ -116,6 +128,8 @@ final class RowDeferrer {
         if (rows != null) {
             rows.addUsers(-1);
             rows = null;
+            hasManyGroups = false;
+            table.setKeyIdLimit(Integer.MAX_VALUE);
         }
     }
 
@@ -197,12 +211,14 @@ final class RowDeferrer {
         }
     }
 
-    /** Frees the arrays that hold no row. */
-    void releaseMemory() {
-        loadedIndex = new GroupIndex();
+    void releaseFreeChunks() {
         if (rows != null) {
             rows.releaseFreeChunks();
         }
+    }
+
+    void releaseIndex() {
+        loadedIndex = new GroupIndex();
     }
 
     long getRetainedBytes() {
@@ -217,7 +233,7 @@ final class RowDeferrer {
         for (int i = 0; i < vectors.length; i++) {
             vectors[i] = chunk.getColumn(columnIndexes[i]);
         }
-        input.addBatch(vectors, batch);
+        input.addToCachedGroups(vectors, batch);
         loadedRowCount += batch.size();
     }
 }

@@ -41,6 +41,10 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
     /** The write buffer is flushed when its groups have this size, or half of it at the end of a step, and is freed if it has twice this size in all. */
     private static final long MAX_BUFFER_BYTES = 48 << 20;
 
+    /** Deferred rows are flushed at the end of a step once they have reached their limit, and at once at this multiple of it. */
+    private static final double MAX_DEFERRED_FULLNESS = 1.25;
+    /** A window that defers rows keeps arrays of this fraction of a thread's share, because its next batch would allocate them again. */
+    private static final int KEPT_HEAP_DIVISOR = 256;
     /** The arrays for merging segments are freed after a step if they have more than this size. */
     private static final long MAX_KEPT_MERGE_BYTES = 4 << 20;
 
@@ -279,17 +283,30 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
 
     @Override
     public long getCacheBytes() {
-        return table.getRetainedBytes()
-                + deferrer.getRetainedBytes()
-                + getStored().getRetainedBytes();
+        long arrayBytes = table.getRetainedBytes() + getStored().getRetainedBytes();
+        return deferrer.getRetainedBytes() + (keepsArrays() ? 0 : arrayBytes);
     }
 
     @Override
     public void clearCaches() {
+        boolean keepsArrays = keepsArrays();
         if (phase != Phase.EMIT_BUFFER) {
-            releaseBuffer();
+            deferrer.noteEarlyFlush();
+            if (keepsArrays) {
+                flushEarly();
+            } else {
+                releaseBuffer();
+            }
+            deferrer.releaseFreeChunks();
         }
-        getAssembler().clearCaches();
+        if (!keepsArrays) {
+            getAssembler().clearCaches();
+        }
+    }
+
+    private boolean keepsArrays() {
+        return deferrer.isActive()
+                && table.getRetainedBytes() + getStored().getRetainedBytes() <= threadShareBytes / KEPT_HEAP_DIVISOR;
     }
 
     private StoredPanes createStoredPanes(OperatorState state, boolean ordered) {
@@ -402,7 +419,8 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
     private void limitBuffer() {
         if (table.getRetainedBytes() > 2 * MAX_BUFFER_BYTES) {
             releaseBuffer();
-        } else if (table.countGroups() >= maxBufferedGroupCount || deferrer.measureFullness(threadShareBytes) >= 2) {
+        } else if (table.countGroups() >= maxBufferedGroupCount
+                || deferrer.measureFullness(threadShareBytes) >= MAX_DEFERRED_FULLNESS) {
             flushEarly();
         }
     }
@@ -410,7 +428,7 @@ public final class WindowMergeOperator extends PaneOperator implements KeyedOper
     private void releaseBuffer() {
         flushEarly();
         table.releaseMemory();
-        deferrer.releaseMemory();
+        deferrer.releaseIndex();
     }
 
     private void stopDeferring() {

@@ -274,8 +274,8 @@ public final class AggregateTable {
         /** Returns the distinct inputs of all accumulators. */
         List<Expression> getColumns();
 
-        /** Adds rows of {@code vectors}, which hold {@link #getColumns}. */
-        void addBatch(Vector[] vectors, GroupedRows batch);
+        /** Adds rows of {@code vectors}, which hold {@link #getColumns}, to groups that are in the L2 cache. */
+        void addToCachedGroups(Vector[] vectors, GroupedRows batch);
     }
 
     /** Bound arguments. */

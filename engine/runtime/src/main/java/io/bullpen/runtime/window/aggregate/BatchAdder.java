@@ -48,12 +48,22 @@ final class BatchAdder implements AggregateTable.VectorInput {
         return columns;
     }
 
-    @Override
-    public void addBatch(Vector[] vectors, GroupedRows batch) {
+    /** Is {@link #addToCachedGroups} for groups that may not be in the cache. */
+    void addBatch(Vector[] vectors, GroupedRows batch) {
         prepareLoops(vectors);
         if (passes.length > 0) {
             store.prefetchGroups(batch.groups(), batch.size());
         }
+        runLoops(batch);
+    }
+
+    @Override
+    public void addToCachedGroups(Vector[] vectors, GroupedRows batch) {
+        prepareLoops(vectors);
+        runLoops(batch);
+    }
+
+    private void runLoops(GroupedRows batch) {
         for (Pass pass : passes) {
             pass.addRows(batch);
         }
