@@ -28,6 +28,7 @@ final class HistoryAppender {
     private final Lanes chunkRows;
     private final Lanes lastRows;
     private final List<UnaryOperator<ValueBounds>> bounds = new ArrayList<>();
+    private final List<Supplier<@Nullable ValueArray>> tileColumns = new ArrayList<>();
     private final Supplier<RowBuffer> buffer;
     private final Supplier<RowBuffer> ringBuffer;
 
@@ -70,6 +71,7 @@ final class HistoryAppender {
         for (Expression column : structure.columns) {
             bounds.add(
                     column == null ? UnaryOperator.identity() : allRows.union().bindBounds(column));
+            tileColumns.add(column == null ? () -> null : allRows.union().bindTileValues(column));
         }
         buffer = borrower.bindBuffer(RowBuffer.class, RowBuffer::new);
         ringBuffer = allRows.union().getTile().getScope().getBorrower().bindBuffer(RowBuffer.class, RowBuffer::new);
@@ -82,8 +84,7 @@ final class HistoryAppender {
         }
         history.beginTile(selection);
         if (history.hasRings()) {
-            ringBuffer.get().reset(allRows.readColumns(), 0, selection.getRowCount());
-            history.packRingRows(selection, ringBuffer.get());
+            packRingRows(selection);
         }
         if (!history.hasOnlyRings()) {
             appendRows(allRows.union().getTile().hasLongRuns() ? lastRows : history.hasRings() ? chunkRows : allRows);
@@ -96,6 +97,26 @@ final class HistoryAppender {
 
     void finishTile() {
         history.trimKeys();
+    }
+
+    /** Packing the whole tile saves gathering and scattering the rows of a large selection. */
+    private void packRingRows(RowSelection selection) {
+        ValueArray[] columns = new ValueArray[tileColumns.size()];
+        boolean packsTile =
+                2 * selection.getRowCount() > allRows.union().getTile().getRowCount();
+        for (int column = 0; packsTile && column < columns.length; column++) {
+            ValueArray values = tileColumns.get(column).get();
+            packsTile = values != null;
+            if (values != null) {
+                columns[column] = values;
+            }
+        }
+        if (packsTile) {
+            ringBuffer.get().reset(columns, 0, allRows.union().getTile().getRowCount());
+        } else {
+            ringBuffer.get().reset(allRows.readColumns(), 0, selection.getRowCount());
+        }
+        history.packRingRows(ringBuffer.get(), packsTile ? null : selection.getTileRows());
     }
 
     private void appendRows(Lanes rows) {

@@ -50,7 +50,9 @@ class FrameGroupTest {
         /** Has short frames and many rows, so that chunks are discarded and merged. */
         MANY_ROWS(24, 4, 40),
         /** Most calls have one argument, and so share a history. */
-        MANY_FILTERS(12, 20, 20);
+        MANY_FILTERS(12, 20, 20),
+        /** Has many steps with so few rows per hour that keys keep their chunks, which are discarded and merged. */
+        RARE_KEYS(6, 4, 10);
 
         private final int seedCount;
         private final int maxOperatorCount;
@@ -119,9 +121,9 @@ class FrameGroupTest {
         }
 
         void runSteps() {
-            for (int step = 0; step < 16; step++) {
-                stepEndNanos += TimeUnit.SECONDS.toNanos((seed + step) % 5 == 0 ? 3600 : 1);
-                if (step == 0 || random.nextInt(4) == 0) {
+            for (int step = 0; step < (shape == Shape.RARE_KEYS ? 120 : 16); step++) {
+                stepEndNanos += TimeUnit.SECONDS.toNanos(shape == Shape.RARE_KEYS || (seed + step) % 5 == 0 ? 3600 : 1);
+                if (step == 0 || random.nextInt(shape == Shape.RARE_KEYS ? 40 : 4) == 0) {
                     changeCalls();
                     replaceShards();
                 } else if (random.nextInt(6) == 0) {
@@ -211,6 +213,7 @@ class FrameGroupTest {
         private int drawRunLength() {
             return switch (shape) {
                 case SHORT_RUNS -> random.nextInt(random.nextInt(6) == 0 ? 30 : 4);
+                case RARE_KEYS -> random.nextInt(16);
                 case LONG_RUNS -> random.nextInt(120);
                 case LONG_FRAMES, MANY_ROWS -> random.nextInt(random.nextBoolean() ? 600 : 8);
                 case MANY_FILTERS -> random.nextInt(random.nextBoolean() ? 200 : 4);

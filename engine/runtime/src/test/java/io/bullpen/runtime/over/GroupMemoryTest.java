@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -97,6 +98,57 @@ class GroupMemoryTest {
         harness.runStep(STEP, rows);
 
         assertThat(harness.getGroup().getState().getLiveBytes()).isLessThan(5_000);
+    }
+
+    /** Frames of more than 512 rows have chunks at any rate. The cursor of the rare filter stays in the merged ones. */
+    @Test
+    void movesCursorsWithTheRowsOfMergedChunks() {
+        int frameRows = 600;
+        List<ColumnReference> filters = createFilters(2);
+        GroupHarness harness = createFilteredHarness(filters, _ -> new Frame(Frame.Unit.ROWS, frameRows - 1));
+        List<Long> rareValues = new ArrayList<>();
+        for (int step = 0; step < 100; step++) {
+            List<Map<String, Object>> rows = drawRows(500, filters, 1);
+            rows.forEach(row -> row.put(filters.getLast().name(), random.nextInt(30) == 0));
+            List<Long> expected = new ArrayList<>();
+            rows.stream()
+                    .filter(row -> (Boolean) row.get(filters.getLast().name()))
+                    .forEach(row -> {
+                        rareValues.add((Long) row.get(INTEGER.name()));
+                        expected.add(
+                                rareValues.reversed().stream().limit(frameRows).reduce(0L, Long::sum));
+                    });
+
+            assertThat(harness.runStep(STEP, rows).stream()
+                            .filter(row -> row.get(1).equals(1L))
+                            .map(List::getLast)
+                            .toList())
+                    .isEqualTo(expected);
+        }
+        // Without merging, the rare frame would keep 18,000 rows of 2 bytes.
+        assertThat(harness.getGroup().getState().getLiveBytes()).isLessThan(15_000);
+    }
+
+    @Test
+    void givesAKeyRingsOnlyWhileItIsFrequent() {
+        int frameRows = 500;
+        GroupHarness harness = createHarness(
+                OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.ROWS, frameRows - 1), 0));
+        List<Long> values = new ArrayList<>();
+        List<Boolean> hadRings = new ArrayList<>();
+        long endNanos = 0;
+        for (int rowCount : new int[] {3, 2_000, 700, 1, 1, 1, 2_000}) {
+            List<Map<String, Object>> rows = drawRows(rowCount, List.of(), 0);
+            rows.forEach(row -> values.add((Long) row.get(INTEGER.name())));
+            endNanos += TimeUnit.MINUTES.toNanos(1);
+
+            assertThat(harness.runStep(new Step(Position.BEGINNING, Position.atTime(endNanos), false), rows)
+                            .getLast())
+                    .endsWith(values.reversed().stream().limit(frameRows).reduce(0L, Long::sum));
+            hadRings.add(harness.getState().openTable("0 rings").getRecordCount() > 0);
+            harness.getState().releaseAddresses();
+        }
+        assertThat(hadRings).containsExactly(false, true, true, true, false, false, true);
     }
 
     @Test

@@ -36,7 +36,7 @@ public final class PartialColumn implements ColumnReader {
         this.fallback = fallback;
         Supplier<Vector> columnBuffer = allRows.getBorrower().bindVector(type);
         column = allRows.getTile().getScope().cachePerBatch(() -> {
-            gatherRows(RowMask.listAllRows(), allRows.readSelection().getRowCount(), columnBuffer.get());
+            readAllRows(columnBuffer.get());
             return columnBuffer.get();
         });
         estimateBuffer = allRows.getBorrower().bindBuffer(EstimateBuffer.class, EstimateBuffer::new);
@@ -106,6 +106,19 @@ public final class PartialColumn implements ColumnReader {
                 values,
                 Math.max(own.relativeError(), others.relativeError()),
                 Math.max(own.absoluteError(), others.absoluteError()));
+    }
+
+    private void readAllRows(Vector target) {
+        RowSelection all = allRows.readSelection();
+        RowSelection computed = computedRows.readSelection();
+        gatherFallback(RowMask.listAllRows(), all.getRowCount(), target);
+        int[] tileRows = computed.getTileRows();
+        int[] targetRows = targetRowBuffer.get();
+        for (int row = 0; row < computed.getRowCount(); row++) {
+            targetRows[row] = all.countRowsBefore(tileRows[row]);
+        }
+        overwriteRows(RowMask.listAllRows(), targetRows, computed.getRowCount(), target);
+        scratchBorrower.returnBuffers();
     }
 
     /** Returns the column that has all rows of the tile, if there is one. */

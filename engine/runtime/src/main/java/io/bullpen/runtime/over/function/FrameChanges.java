@@ -32,15 +32,22 @@ final class FrameChanges {
             long[] runSums,
             long[] sums) {
         int[] starts = selection.getStarts();
-        for (int run = 0, runCount = selection.getRunCount(); run < runCount; run++) {
+        int runCount = selection.getRunCount();
+        replaceByPrefixSums(leaving, listStarts[runCount]);
+        for (int run = 0; run < runCount; run++) {
             int start = starts[run];
             int end = starts[run + 1];
-            long subtrahend = prefixSums[start] - runSums[run];
-            int count = listStarts[run + 1] - listStarts[run];
-            for (int index = 0, first = listStarts[run]; index < count; index++) {
-                subtrahend += leaving[first + index];
-                sums[start + index] = prefixSums[start + 1 + index] - subtrahend;
-            }
+            int first = listStarts[run];
+            int count = listStarts[run + 1] - first;
+            long addend = runSums[run] - prefixSums[start] + leaving[first];
+            int index = 0;
+            do {
+                LongVector.fromArray(LONGS, prefixSums, start + 1 + index)
+                        .sub(LongVector.fromArray(LONGS, leaving, first + 1 + index))
+                        .add(addend)
+                        .intoArray(sums, start + index);
+                index += LONGS.length();
+            } while (index < count);
             for (int row = start + count; row < end; row += LONGS.length()) {
                 LongVector.fromArray(LONGS, prefixSums, row + 1)
                         .sub(LongVector.fromArray(LONGS, prefixSums, row + 1 - limit))
@@ -63,12 +70,7 @@ final class FrameChanges {
 
     /** Writes the total of the values that leave a RANGE frame at each row. A difference of prefix sums needs no branch. */
     static void addLeavingValues(long[] leaving, int[] leavingEnds, int rowCount, long[] totals) {
-        long total = 0;
-        for (int i = 0, count = leavingEnds[rowCount - 1]; i <= count; i++) {
-            long addend = leaving[i];
-            leaving[i] = total;
-            total += addend;
-        }
+        replaceByPrefixSums(leaving, leavingEnds[rowCount - 1]);
         long previousTotal = 0;
         for (int row = 0; row < rowCount; row++) {
             long nextTotal = leaving[leavingEnds[row]];
@@ -97,6 +99,16 @@ final class FrameChanges {
                 sums[row] = sum;
             }
             runSums[run] = sum;
+        }
+    }
+
+    /** Replaces each element up to the index {@code count} by the sum of those before it. */
+    private static void replaceByPrefixSums(long[] digits, int count) {
+        long sum = 0;
+        for (int i = 0; i <= count; i++) {
+            long addend = digits[i];
+            digits[i] = sum;
+            sum += addend;
         }
     }
 }

@@ -100,19 +100,23 @@ public final class ExtremeDeques implements KeyedStructure {
     public void appendRuns(int[] keyIds, int[] starts, int runCount, Ranks ranks, long[] times) {
         addresses = LongArrays.grow(addresses, runCount, 0);
         survivors = IntArrays.grow(survivors, starts[runCount], 0);
+        if (unbounded) {
+            raiseExtremes(keyIds, starts, runCount, ranks);
+            return;
+        }
         records.writeRecords(keyIds, runCount, HEADER_BYTES + initialCapacity, addresses);
         prefetchDeques(runCount);
         for (int run = 0; run < runCount; run++) {
             long record = addresses[run];
             long numberOffset = getRowCount(record) - starts[run];
             int count = ranks.listSuffixMaxima(starts[run], starts[run + 1], survivors);
-            for (int i = count - 1; i >= (unbounded ? Math.max(0, count - 1) : 0); i--) {
+            for (int i = count - 1; i >= 0; i--) {
                 int row = survivors[i];
-                long timeNanos = unbounded ? 0 : times[row];
+
                 record = pushEntry(
-                        keyIds[run], record, ranks.highWords[row], ranks.lowWords[row], timeNanos, numberOffset + row);
+                        keyIds[run], record, ranks.highWords[row], ranks.lowWords[row], times[row], numberOffset + row);
             }
-            finishAppend(record, numberOffset + starts[run + 1], unbounded ? 0 : times[starts[run + 1] - 1]);
+            finishAppend(record, numberOffset + starts[run + 1], times[starts[run + 1] - 1]);
         }
     }
 
@@ -181,6 +185,29 @@ public final class ExtremeDeques implements KeyedStructure {
             record = pushEntry(keyId, record, high, low, timeNanos, rowCount - 1);
         }
         finishAppend(record, rowCount + part.readVarint(), timeNanos);
+    }
+
+    /** Is {@link #appendRuns} for an unbounded frame. Few runs raise its extreme, so most records stay out of the next checkpoint. */
+    private void raiseExtremes(int[] keyIds, int[] starts, int runCount, Ranks ranks) {
+        records.readRecords(keyIds, runCount, addresses);
+        for (int run = 0; run < runCount; run++) {
+            long entry = addresses[run] + HEADER_BYTES;
+            boolean empty = getEnd(addresses[run]) == entry;
+            long high = empty ? Ranks.NONE : Memory.getLong(entry + HIGH_WORD);
+            long low = empty ? Ranks.NONE : Memory.getLong(entry + LOW_WORD);
+            boolean raised = false;
+            for (int row = starts[run]; row < starts[run + 1]; row++) {
+                if (Ranks.exceeds(ranks.highWords[row], ranks.lowWords[row], high, low)) {
+                    high = ranks.highWords[row];
+                    low = ranks.lowWords[row];
+                    raised = true;
+                }
+            }
+            if (raised) {
+                pushEntry(
+                        keyIds[run], records.writeRecord(keyIds[run], HEADER_BYTES + initialCapacity), high, low, 0, 0);
+            }
+        }
     }
 
     private void prefetchDeques(int count) {

@@ -345,13 +345,18 @@ public abstract class FrameCursor {
         RowSelection selection = allRows.readSelection();
         mask.clear();
         int[] tileStarts = allRows.getTile().getStarts();
-        for (int run = 0; run < selection.getRunCount(); run++) {
-            int tileRun = selection.getTileRuns()[run];
+        int[] tileRuns = selection.getTileRuns();
+        int[] unsharedRuns = walkBuffer.get().reserveRuns(selection.getRunCount()).tileRuns;
+        int count = 0;
+        for (int run = 0, runCount = selection.getRunCount(); run < runCount; run++) {
+            long difference = Memory.getLong(records.slotRecords[tileRuns[run]] + slotOffset) - SHARED;
+            unsharedRuns[count] = tileRuns[run];
+            count += (int) ((difference | -difference) >>> 63);
+        }
+        for (int index = 0; index < count; index++) {
+            int tileRun = unsharedRuns[index];
             long address = records.slotRecords[tileRun] + slotOffset;
             long slot = Memory.getLong(address);
-            if (slot == SHARED) {
-                continue;
-            }
             if (seesAllRows(tileRun, slot)) {
                 Memory.putLong(address, SHARED);
             } else {
@@ -359,6 +364,7 @@ public abstract class FrameCursor {
             }
         }
         mask.intersectWith(allRows.readMask());
+        scratchBorrower.returnBuffers();
     }
 
     /** Returns true if no frame of a run, whose cursor has {@code slot}, lacks a row because of the start. */

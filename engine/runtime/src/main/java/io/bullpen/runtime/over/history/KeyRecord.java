@@ -65,6 +65,15 @@ final class KeyRecord {
         return Short.toUnsignedInt(Memory.getShort(record + TAG));
     }
 
+    /** Makes the zeros at {@code record}, which has the size of {@link #getInitialBytes}, a record without rows. */
+    static void initializeRecord(long record, int byteCount, int tag, long epoch) {
+        Memory.putInt(record + LIMIT, MIN_OPEN_CAPACITY);
+        Memory.putInt(record + DIRECTORY_OFFSET, byteCount);
+        Memory.putLong(record + EPOCH, epoch);
+        Memory.putShort(record + TAG, (short) tag);
+        Memory.putShort(record + OPEN_CAPACITY, (short) MIN_OPEN_CAPACITY);
+    }
+
     /** Returns the position of the first retained row that a call with {@code startNanos} sees, or the end. */
     static int findVisibleStart(long record, long startNanos) {
         if (Memory.getLong(record + EPOCH) < startNanos) {

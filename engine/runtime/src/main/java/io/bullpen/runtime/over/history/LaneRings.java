@@ -8,6 +8,7 @@ import io.bullpen.runtime.over.block.RowSelection;
 import io.bullpen.state.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import jdk.incubator.vector.LongVector;
@@ -80,6 +81,16 @@ public final class LaneRings {
     /** Returns false if a call with {@code startNanos} sees all rows of every ring. */
     boolean canHideRows(long startNanos) {
         return startNanos > history.getRetention().lanes().get(lane).startNanos();
+    }
+
+    /** Passes each run with rings to {@code consumer}, unless {@code onlyHiding} and all calls see its {@code limit} last rows. */
+    void visitRuns(int limit, boolean onlyHiding, IntConsumer consumer) {
+        RingRuns ringRuns = loadRuns();
+        for (int index = 0; index < ringRuns.count; index++) {
+            if (!onlyHiding || RingLayout.mayHideRows(ringRuns.laneWords[index], limit)) {
+                consumer.accept(ringRuns.runs[index]);
+            }
+        }
     }
 
     /** Returns the {@linkplain RowFormats reference} of the row that is {@code distance} rows before a run. */
@@ -204,10 +215,10 @@ public final class LaneRings {
             } while (row < count);
             storedCount += count;
             offset += count * rowSize;
-            int rowCount = Math.min(RingLayout.getRowCount(laneWords[index]) + count, RingLayout.MAX_ROW_COUNT);
+
             Memory.putLong(
                     runRecords[index] + wordOffset,
-                    RingLayout.toLaneWord(rowLimit, rowCount, offset + ((offset >> 31) & ringBytes)));
+                    RingLayout.advanceLaneWord(laneWords[index], count, offset + ((offset >> 31) & ringBytes)));
         }
         return storedCount;
     }

@@ -8,7 +8,7 @@ import io.bullpen.state.Memory;
  *
  * <pre>
  * record:    | stamp | epoch | format: 16 bits | lane count: 16 bits | boundary count: 32 bits | lane words | rings | boundaries |
- * lane word: | row limit: 16 bits | row count: 16 bits | offset of the next row in the ring: 32 bits |
+ * lane word: | row limit: 10 bits | rows before the last boundary: 10 bits | row count: 12 bits | offset of the next row in the ring: 32 bits |
  * boundary:  | epoch | lane: 32 bits | how many of the lane's first rows have at most that epoch: 32 bits |
  * </pre>
  *
@@ -26,7 +26,9 @@ final class RingLayout {
     static final int LANE_COUNT = 18;
     static final int BOUNDARY_COUNT = 20;
     static final int BOUNDARY_BYTES = 16;
-    static final int MAX_ROW_COUNT = 0xffff;
+    static final int MAX_ROW_COUNT = 0xfff;
+    private static final int HIDDEN_SHIFT = 44;
+    private static final int LIMIT_SHIFT = 54;
     private static final int LANE_WORDS = 24;
 
     final int format;
@@ -56,7 +58,7 @@ final class RingLayout {
     static RingLayout readFrom(long record, RowFormats formats) {
         int[] rowLimits = new int[Memory.getShort(record + LANE_COUNT)];
         for (int lane = 0; lane < rowLimits.length; lane++) {
-            rowLimits[lane] = (int) (Memory.getLong(record + getLaneWordOffset(lane)) >>> 48);
+            rowLimits[lane] = (int) (Memory.getLong(record + getLaneWordOffset(lane)) >>> LIMIT_SHIFT);
         }
         return new RingLayout(formats, Memory.getShort(record + FORMAT), rowLimits, 0);
     }
@@ -69,8 +71,22 @@ final class RingLayout {
         return (int) (laneWord >>> Integer.SIZE) & MAX_ROW_COUNT;
     }
 
-    static long toLaneWord(int rowLimit, int rowCount, int nextOffset) {
-        return (long) rowLimit << 48 | (long) rowCount << Integer.SIZE | nextOffset;
+    static long toLaneWord(int rowLimit, int hiddenCount, int rowCount, int nextOffset) {
+        return (long) rowLimit << LIMIT_SHIFT
+                | (long) hiddenCount << HIDDEN_SHIFT
+                | (long) rowCount << Integer.SIZE
+                | nextOffset;
+    }
+
+    static long advanceLaneWord(long laneWord, int addedCount, int nextOffset) {
+        long rowCount = Math.min(getRowCount(laneWord) + addedCount, MAX_ROW_COUNT);
+        return (laneWord & -1L << HIDDEN_SHIFT) | rowCount << Integer.SIZE | nextOffset;
+    }
+
+    /** Returns false if every call sees all of the last {@code limit} rows of a lane. */
+    static boolean mayHideRows(long laneWord, int limit) {
+        int hiddenCount = (int) (laneWord >>> HIDDEN_SHIFT) & ((1 << (LIMIT_SHIFT - HIDDEN_SHIFT)) - 1);
+        return (-hiddenCount & (getRowCount(laneWord) - hiddenCount - limit)) < 0;
     }
 
     int getLaneCount() {

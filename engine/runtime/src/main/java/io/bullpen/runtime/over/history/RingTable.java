@@ -7,6 +7,7 @@ import io.bullpen.state.RecordTable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.BitSet;
 import java.util.stream.Stream;
 
 /**
@@ -15,6 +16,9 @@ import java.util.stream.Stream;
  */
 final class RingTable {
     private final RecordTable records;
+    /** The keys that have a record. Testing them here saves a cache miss for all others. */
+    private final BitSet keyIds = new BitSet();
+
     private final RowFormats formats;
     private final Retention retention;
     private final long epoch;
@@ -35,10 +39,28 @@ final class RingTable {
         this.epoch = epoch;
         columns = Stream.generate(ValueArray::new).limit(columnCount).toArray(ValueArray[]::new);
         layout = createLayout();
+        records.markIds(keyIds);
     }
 
-    RecordTable getRecords() {
-        return records;
+    long getLiveBytes() {
+        return records.getLiveBytes();
+    }
+
+    boolean isEmpty() {
+        return keyIds.isEmpty();
+    }
+
+    boolean containsKey(int keyId) {
+        return keyIds.get(keyId);
+    }
+
+    void markKeys(BitSet target) {
+        target.or(keyIds);
+    }
+
+    void removeKey(int keyId) {
+        keyIds.clear(keyId);
+        records.removeRecord(keyId);
     }
 
     /** Returns the layout of all records that are written from now on. */
@@ -50,21 +72,22 @@ final class RingTable {
     }
 
     /**
-     * Writes the writable record of each of the first {@code count} of {@code keyIds}, or {@link Memory#ZEROS}, to the element of
+     * Writes the writable record of each of the first {@code count} of {@code runKeyIds}, or {@link Memory#ZEROS}, to the element of
      * {@code target} that {@code targetIndexes} names. Returns the number of records.
      */
-    int findRecords(int[] keyIds, int count, int[] targetIndexes, long[] target) {
+    int findRecords(int[] runKeyIds, int count, int[] targetIndexes, long[] target) {
         presentKeyIds = IntArrays.grow(presentKeyIds, count, 0);
         presentIndexes = IntArrays.grow(presentIndexes, count, 0);
         int presentCount = 0;
         for (int index = 0; index < count; index++) {
             target[targetIndexes[index]] = Memory.ZEROS;
-            presentKeyIds[presentCount] = keyIds[index];
+            presentKeyIds[presentCount] = runKeyIds[index];
             presentIndexes[presentCount] = targetIndexes[index];
-            presentCount += -records.getRecordBytes(keyIds[index]) >>> 31;
+            presentCount += keyIds.get(runKeyIds[index]) ? 1 : 0;
         }
         addresses = LongArrays.grow(addresses, presentCount, 0);
         records.writeRecords(presentKeyIds, presentCount, 0, addresses);
+        Memory.prefetch(addresses, presentCount, RingLayout.STAMP);
         long stamp = getLayout().stamp;
         for (int index = 0; index < presentCount; index++) {
             long record = addresses[index];
@@ -121,6 +144,7 @@ final class RingTable {
     long storeRows(int keyId, LaneRows rows) {
         RingLayout current = getLayout();
         listBoundaries(rows);
+        keyIds.set(keyId);
         records.removeRecord(keyId);
         long record = records.writeRecord(keyId, current.getBoundaryOffset(boundaries.size() / 2));
         for (int lane = 0; lane < current.getLaneCount(); lane++) {
@@ -184,9 +208,16 @@ final class RingTable {
         buffer.reset(columns, 0, rowLimit);
         formats.packRows(buffer);
         formats.writeRows(buffer, 0, rowLimit, record + layout.getRingOffset(lane));
+        int start = rows.getStart(lane);
+        int firstHidden = rows.findHiddenRow(
+                start, start + rowCount, retention.lanes().get(lane).latestStartNanos());
         int nextOffset = rowLimit * layout.rowSize;
         Memory.putLong(
                 record + RingLayout.getLaneWordOffset(lane),
-                RingLayout.toLaneWord(rowLimit, rowCount, nextOffset == layout.getRingBytes(lane) ? 0 : nextOffset));
+                RingLayout.toLaneWord(
+                        rowLimit,
+                        start + rowCount - firstHidden,
+                        rowCount,
+                        nextOffset == layout.getRingBytes(lane) ? 0 : nextOffset));
     }
 }

@@ -1,5 +1,7 @@
 package io.bullpen.runtime.over.history;
 
+import static io.bullpen.runtime.MaskKernels.LONGS;
+
 import io.bullpen.runtime.RowMask;
 import io.bullpen.runtime.over.block.ValueArray;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -51,7 +53,7 @@ public final class RowBuffer {
         if (values.isWide()) {
             return values.getLeadingWords();
         }
-        extendedWords = LongArrays.grow(extendedWords, rowCount, 0);
+        extendedWords = LongArrays.grow(extendedWords, rowCount + LONGS.length(), 0);
         for (int row = 0; row < rowCount; row++) {
             extendedWords[row] = ValueArray.extendWord(values.getWords()[row]);
         }
@@ -69,14 +71,14 @@ public final class RowBuffer {
         }
     }
 
+    /** Returns {@code count} slices with unspecified contents, and with room for a whole vector from the last row. */
     long[][] resetSlices(int count) {
         sliceCount = count;
         if (slices.length < count) {
             slices = new long[count][0];
         }
         for (int slice = 0; slice < count; slice++) {
-            slices[slice] = LongArrays.grow(slices[slice], rowCount, 0);
-            Arrays.fill(slices[slice], 0, rowCount, 0);
+            slices[slice] = LongArrays.grow(slices[slice], rowCount + LONGS.length(), 0);
         }
         return slices;
     }

@@ -1,5 +1,7 @@
 package io.bullpen.runtime.over.history;
 
+import static io.bullpen.runtime.MaskKernels.LONGS;
+
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.runtime.over.block.ValueArray;
@@ -7,6 +9,8 @@ import io.bullpen.runtime.over.block.ValueBounds;
 import io.bullpen.state.Memory;
 import java.util.Arrays;
 import java.util.stream.Stream;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * The encodings of the rows of one history. A row has a <em>field</em> of 1 to 8 bytes for the low word of each column, and one
@@ -139,7 +143,15 @@ final class RowFormats {
                 int offset = field.offsets[getCurrentFormat()];
                 int shift = field.shifts[getCurrentFormat()];
                 int firstBit = offset % Long.BYTES * Byte.SIZE;
-                packField(words, count, field.getBase(), shift, firstBit, 0, slices[offset / Long.BYTES]);
+                packField(
+                        words,
+                        count,
+                        field.getBase(),
+                        shift,
+                        firstBit,
+                        0,
+                        firstBit == 0 ? 0 : -1,
+                        slices[offset / Long.BYTES]);
                 if (firstBit > shift) {
                     packField(
                             words,
@@ -148,6 +160,7 @@ final class RowFormats {
                             shift,
                             0,
                             Long.SIZE - firstBit,
+                            0,
                             slices[offset / Long.BYTES + 1]);
                 }
             }
@@ -253,12 +266,20 @@ final class RowFormats {
         return ((((aligned >> shift) + base) ^ ValueArray.NULL_WORD) & presentMask) ^ ValueArray.NULL_WORD;
     }
 
+    /** Adds a field to {@code slice}, whose earlier bits count only if they are in {@code keptBits}. It writes whole vectors. */
     private static void packField(
-            long[] words, int count, long base, int shift, int leftShift, int rightShift, long[] slice) {
-        for (int i = 0; i < count; i++) {
-            long presentMask = ~(words[i] & -words[i]) >> 63;
-            long aligned = ((((words[i] - base) << shift) ^ Long.MIN_VALUE) & presentMask) ^ Long.MIN_VALUE;
-            slice[i] |= aligned >>> shift << leftShift >>> rightShift;
+            long[] words, int count, long base, int shift, int leftShift, int rightShift, long keptBits, long[] slice) {
+        LongVector nulls = LongVector.broadcast(LONGS, ValueArray.NULL_WORD);
+        for (int i = 0; i < count; i += LONGS.length()) {
+            LongVector values = LongVector.fromArray(LONGS, words, i);
+            values.sub(base)
+                    .lanewise(VectorOperators.LSHL, shift)
+                    .blend(nulls, values.eq(nulls))
+                    .lanewise(VectorOperators.LSHR, shift)
+                    .lanewise(VectorOperators.LSHL, leftShift)
+                    .lanewise(VectorOperators.LSHR, rightShift)
+                    .or(LongVector.fromArray(LONGS, slice, i).and(keptBits))
+                    .intoArray(slice, i);
         }
     }
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The recent rows of each key, stored once for up to 64 filters. Each filter has a <em>lane</em>, which is a bit per row. Only the
@@ -153,11 +154,14 @@ public final class RowHistory implements KeyedStructure {
         return tileRecords.hasRings();
     }
 
-    /** Packs {@code rows}, which are those of {@link #beginTile}, for the rings. They must stay unchanged until the tile ends. */
-    public void packRingRows(RowSelection selection, RowBuffer rows) {
+    /**
+     * Packs {@code rows} for the rings, and uses them until the tile ends. They have at least the rows of {@link #beginTile}, and
+     * {@code tileRows} has the index of each in the tile, unless they are all of its rows.
+     */
+    public void packRingRows(RowBuffer rows, int @Nullable [] tileRows) {
         formats.packRows(rows);
-        if (!selection.isComplete()) {
-            rows.scatterSlices(selection.getTileRows());
+        if (tileRows != null) {
+            rows.scatterSlices(tileRows);
         }
         tileRecords.setPackedRows(rows);
     }
@@ -216,7 +220,7 @@ public final class RowHistory implements KeyedStructure {
     @Override
     public void markKeys(BitSet keyIds) {
         records.markIds(keyIds);
-        rings.getRecords().markIds(keyIds);
+        rings.markKeys(keyIds);
     }
 
     @Override
@@ -226,17 +230,14 @@ public final class RowHistory implements KeyedStructure {
 
     @Override
     public long getLiveBytes() {
-        return records.getLiveBytes()
-                + rings.getRecords().getLiveBytes()
-                + chunks.getLiveBytes()
-                + slots.getLiveBytes();
+        return records.getLiveBytes() + rings.getLiveBytes() + chunks.getLiveBytes() + slots.getLiveBytes();
     }
 
     @Override
     public void removeKey(int keyId) {
         trimmer.removeKey(keyId);
-        if (isInRings(keyId)) {
-            rings.getRecords().removeRecord(keyId);
+        if (rings.containsKey(keyId)) {
+            rings.removeKey(keyId);
             trimmer.removeDerivedState(keyId);
         }
     }
@@ -346,7 +347,7 @@ public final class RowHistory implements KeyedStructure {
 
     /** Passes on the rows of a key that are in any lane, in parts that have one epoch. */
     private void decodeKey(int keyId, PartConsumer consumer) {
-        if (isInRings(keyId)) {
+        if (rings.containsKey(keyId)) {
             decodeRings(keyId, consumer);
             return;
         }
@@ -385,10 +386,6 @@ public final class RowHistory implements KeyedStructure {
         fullKeyIds.clear();
     }
 
-    private boolean isInRings(int keyId) {
-        return rings.getRecords().getRecordBytes(keyId) > 0;
-    }
-
     private void countRuns(RowSelection selection) {
         rates.setRingBytes(rings.getLayout().getBoundaryOffset(0));
         int[] starts = selection.getStarts();
@@ -418,7 +415,7 @@ public final class RowHistory implements KeyedStructure {
     }
 
     private void appendRows(int keyId, RowBuffer rows, long rowEpoch) {
-        if (isInRings(keyId)) {
+        if (rings.containsKey(keyId)) {
             moveToChunks(keyId);
         }
         trimmer.removeDerivedState(keyId);
@@ -436,12 +433,17 @@ public final class RowHistory implements KeyedStructure {
             latestNanos = Math.max(latestNanos, rows.columns[0].getWords()[rows.rowCount - 1]);
         }
         addresses = LongArrays.grow(addresses, runCount, 0);
-        records.writeRecords(keyIds, runCount, copy.getInitialBytes(), addresses);
+        int initialBytes = copy.getInitialBytes();
+        records.writeRecords(keyIds, runCount, initialBytes, addresses);
         prefetchOpenChunks(runCount);
         int tag = chunks.getCurrentTag();
         for (int run = 0; run < runCount; run++) {
             long record = addresses[run];
             int rowCount = starts[run + 1] - starts[run];
+            if (KeyRecord.getTag(record) == 0) {
+                KeyRecord.initializeRecord(record, initialBytes, tag, rowEpoch);
+                maxRowCount = Math.max(maxRowCount, CHUNK_ROWS);
+            }
             if (Memory.getInt(record + KeyRecord.LIMIT) - Memory.getInt(record + KeyRecord.END) < rowCount
                     || KeyRecord.getTag(record) != tag
                     || Memory.getLong(record + KeyRecord.EPOCH) < rowEpoch) {
@@ -496,11 +498,7 @@ public final class RowHistory implements KeyedStructure {
 
     /** Gives a record the current tag, {@code rowEpoch}, and room for {@code addedCount} rows. Returns its address. */
     private long prepareRecord(int keyId, int addedCount, long rowEpoch) {
-        if (!copy.tryLoad(keyId)) {
-            copy.epoch = rowEpoch;
-            copy.tag = chunks.getCurrentTag();
-            maxRowCount = Math.max(maxRowCount, CHUNK_ROWS);
-        }
+        copy.tryLoad(keyId);
         if (copy.epoch < rowEpoch) {
             copy.boundaries.add(copy.epoch);
             copy.boundaries.add(copy.end);

@@ -174,14 +174,13 @@ public sealed class RowsCursor extends FrameCursor permits PreviousRowCursor {
         int[] listStarts = frames.listStarts;
         rings.listEarlierRows(limit, listStarts, frames.leavingRows);
         long nullRow = history.getFormats().getNullRow();
-        boolean findsGrowingFrames = findsFirstRows || rings.canHideRows(startNanos);
-        for (int run = 0; findsGrowingFrames && run < selection.getRunCount(); run++) {
-            int size = rings.hasRing(run) ? rings.countVisibleRows(run, limit, startNanos) : limit;
-            if (size < limit) {
+        if (findsFirstRows || rings.canHideRows(startNanos)) {
+            rings.visitRuns(limit, !findsFirstRows, run -> {
+                int size = rings.countVisibleRows(run, limit, startNanos);
                 int end = Math.min(listStarts[run] + limit - size, listStarts[run + 1]);
                 long reference = findsFirstRows && size > 0 ? rings.findRow(run, size) : nullRow;
                 Arrays.fill(frames.leavingRows, listStarts[run], end, reference);
-            }
+            });
         }
         if (findsFirstRows) {
             System.arraycopy(frames.leavingRows, 0, frames.firstRows, 0, selection.getRowCount());

@@ -69,7 +69,7 @@ final class TileRecords {
         }
         int tileRunLimit = selection.getTileRuns()[runCount - 1] + 1;
         reserveRuns(tileRunLimit);
-        if (rings.getRecords().getRecordCount() == 0) {
+        if (rings.isEmpty()) {
             Arrays.fill(ringRecords, 0, tileRunLimit, Memory.ZEROS);
         } else {
             ringRunCount = rings.findRecords(selection.getKeyIds(), runCount, selection.getTileRuns(), ringRecords);
