@@ -26,6 +26,9 @@ final class DemandEstimator {
     /** The headroom that a new dataflow does not give up for a standby, because its code is cold and its cost a guess. */
     private static final double START_CPU_HEADROOM = 2.5;
 
+    /** Virtual machines took two to three times the model's estimate, and a dataflow measures that only after its warm-up. */
+    private static final int UNKNOWN_HARDWARE_RATIO = 2;
+
     /** On a smaller worker, the network, the compiler and the collector take turns with the tasks, which are that much slower. */
     private static final double FULL_SPEED_THREAD_COUNT = 4;
 
@@ -152,14 +155,13 @@ final class DemandEstimator {
                 newPeak ? measuredRate : agedPeakRate,
                 slowdown * Math.min(agedPeakRate, StreamStatistics.ASSUMED_EVENTS_PER_SECOND));
         double peakCores = peakRate * eventNanos / 1e9;
-        int writerCount = countWriterTasks(agedPeakRate, workerThreads);
-        // The first sample of real records revises the estimates, which must not move a dataflow at the peak of its
-        // start.
+        double writerThreads =
+                Math.floor(agedPeakRate * resultRows / RESULT_ROWS_PER_WORKER_SECOND) * workerThreads.getAverage();
         int taskCount = started
                 ? Math.max(
                         chooseTaskCount(current.taskCount(), peakCores, workerThreads.getSum()),
-                        Math.min(writerCount, current.taskCount()))
-                : Math.max(chooseTaskCount(0, SIGNIFICANT_RATIO * peakCores, workerThreads.getSum()), writerCount);
+                        Math.min(limitToHalf(writerThreads, workerThreads), current.taskCount()))
+                : chooseFirstTaskCount(peakCores, writerThreads, workerThreads);
         int reservedCount = started ? current.minTaskCount() : (int) Math.ceil(START_CPU_HEADROOM * peakCores);
         reservedCount = lightWindowCount >= MIN_LIGHT_WINDOW_COUNT ? 0 : reservedCount;
         return newPeak
@@ -167,10 +169,21 @@ final class DemandEstimator {
                 : new TaskDemand(taskCount, reservedCount, current.peakRate(), current.peakEpochMillis());
     }
 
-    /** Returns the threads of the workers that the results need. The network's speed is unknown, so a standby keeps its half. */
-    private int countWriterTasks(double eventsPerSecond, IntSummaryStatistics workerThreads) {
-        long workerCount = (long) (eventsPerSecond * resultRows / RESULT_ROWS_PER_WORKER_SECOND);
-        return roundUp(Math.min(workerCount, workerThreads.getCount() / 2) * workerThreads.getAverage());
+    private int chooseFirstTaskCount(double peakCores, double writerThreads, IntSummaryStatistics workerThreads) {
+        // The first sample of real records revises the estimate, which must not move a dataflow at the peak of its
+        // start.
+        double cores = SIGNIFICANT_RATIO * peakCores;
+        double cautiousThreads =
+                CPU_HEADROOM * cores > MIN_TASK_COUNT ? UNKNOWN_HARDWARE_RATIO * CPU_HEADROOM * cores : 0;
+        return Math.max(
+                chooseTaskCount(0, cores, workerThreads.getSum()),
+                limitToHalf(Math.max(cautiousThreads, writerThreads), workerThreads));
+    }
+
+    /** Returns the tasks for threads that are only a precaution, and so leave half of the workers to a second copy. */
+    private static int limitToHalf(double threadCount, IntSummaryStatistics workerThreads) {
+        long workerCount = workerThreads.getCount() / 2;
+        return roundUp(Math.min(threadCount, (double) workerCount * workerThreads.getAverage()));
     }
 
     private int chooseTaskCount(int currentCount, double peakCores, long threadCount) {

@@ -48,17 +48,28 @@ class DemandEstimatorTest {
         actualNanos = 3 * estimatedNanos;
         runFor(Duration.ofMinutes(30));
 
-        assertThat(taskCounts).containsExactly(32);
+        assertThat(taskCounts).containsExactly(64, 32);
     }
 
     @Test
     void keepsItsFirstCountWhenTheFirstSampleRaisesTheEstimateSlightly() {
+        workerThreads = new IntSummaryStatistics(4, 4, 4, 16);
         estimatedNanos = 950;
         runFor(Duration.ofSeconds(15));
         estimatedNanos = 1100;
         runFor(Duration.ofMinutes(10));
 
         assertThat(taskCounts).containsExactly(16);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"16, 64", "8, 32", "2, 32"})
+    void doublesALargeFirstCountOnWorkersThatWouldBeIdle(int workerCount, int expectedTaskCount) {
+        workerThreads = new IntSummaryStatistics(workerCount, 8, 8, 8L * workerCount);
+        estimatedNanos = actualNanos = 2400;
+        runFor(Duration.ofMinutes(4));
+
+        assertThat(taskCounts).containsExactly(expectedTaskCount);
     }
 
     @ParameterizedTest
@@ -121,10 +132,10 @@ class DemandEstimatorTest {
         runFor(Duration.ofMinutes(10));
         estimatedNanos = actualNanos = 800;
         runFor(Duration.ofMinutes(4));
-        assertThat(taskCounts).containsExactly(64);
+        assertThat(taskCounts).containsExactly(128, 64);
 
         runFor(Duration.ofMinutes(2));
-        assertThat(taskCounts).containsExactly(64, 8);
+        assertThat(taskCounts).containsExactly(128, 64, 8);
     }
 
     @Test
