@@ -22,6 +22,7 @@ testPage("every page fits 390 pixels", "", async (page) => {
     ["overview", ".banner", STALL],
     ["queries", ".badge", "stalled"],
     ["queries/quoted", ".card .banner", STALL],
+    ["latency", "td", "watermark"],
     ["watermarks", ".badge", "blocking"],
     ["workers", ".badge", "active"],
     ["late", ".badge", "late"],

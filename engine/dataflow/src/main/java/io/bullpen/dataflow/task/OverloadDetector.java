@@ -28,6 +28,7 @@ final class OverloadDetector {
     private static final int MAX_OVERLOAD_SAMPLE_COUNT = 1000;
 
     private static final int MAX_WINDOW_SAMPLE_COUNT = 300;
+    private static final int SMALL_DATAFLOW_SAMPLE_COUNT = 90;
     private static final int SAMPLES_PER_DECISION = 5;
 
     /** Replaces that once the window is full, as it always is during a backlog. */
@@ -148,8 +149,15 @@ final class OverloadDetector {
             chosen.addAll(candidate);
             double savedCount = sumSamples(countsByQueries, chosen);
             int otherCount = stoppableIds.size() - chosen.size();
+            // Equal queries end their windows one after another, so each of a few seems to be the only costly one for a
+            // while.
+            boolean isSmallMinority = otherCount >= MIN_COST_RATIO * chosen.size();
             if (otherCount > 0
-                    && savedCount >= totalCount * (alone && keptUp ? MIN_SHARE_OF_ONE : MIN_SHARE_OF_SEVERAL)
+                    && (isSmallMinority
+                            || window.size() >= (alone ? SMALL_DATAFLOW_SAMPLE_COUNT : MAX_WINDOW_SAMPLE_COUNT))
+                    && savedCount
+                            >= totalCount
+                                    * (alone && keptUp && isSmallMinority ? MIN_SHARE_OF_ONE : MIN_SHARE_OF_SEVERAL)
                     && savedCount >= MIN_BUSY_THREADS * window.size()
                     && sumSamples(countsByQueries, candidate) / candidate.size()
                             >= MIN_COST_RATIO * (totalCount - savedCount) / otherCount) {

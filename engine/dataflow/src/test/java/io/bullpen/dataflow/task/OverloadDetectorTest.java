@@ -69,6 +69,17 @@ class OverloadDetectorTest implements OverloadDetector.Candidates {
     }
 
     @Test
+    void blamesNoneOfAFewEqualQueriesThatEndTheirWindowsInTurn() {
+        queryIds = Set.of(0, 1, 2, 3, 4, 5);
+        runTimelySteps();
+
+        assertThat(runLateStep(index -> index < 130 ? List.of(List.of(index / 26)) : List.of()))
+                .isEmpty();
+        assertThat(runLateStep(_ -> List.of(List.of(1)))).containsExactly(1);
+        assertThat(sampleCount).isLessThanOrEqualTo(100);
+    }
+
+    @Test
     void requiresMoreOfATaskThatHasNeverKeptUp() {
         assertThat(runLateStep(index -> List.of(List.of(7), List.of(index % 300))))
                 .isEmpty();

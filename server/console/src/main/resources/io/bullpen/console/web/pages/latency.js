@@ -36,16 +36,14 @@ export function createLatencyDetails(row) {
     "Slowest partition": row.slowest_partition,
     "Costliest query": row.costliest_query,
   };
-  return [
-    createBlock(
-      "columns",
-      createTable(["Phase", "Mean of the last 5 s, ms", "Share"], [...phases, ["total", row.total_millis, null]]),
-      createTable(
-        ["Limit", "Value"],
-        Object.entries(limits).map(([title, value]) => [title, value ?? "–"]),
-      ),
+  const tables = [
+    createTable(["Phase", "Mean of the last 5 s, ms", "Share"], [...phases, ["total", row.total_millis, null]]),
+    createTable(
+      ["Limit", "Value"],
+      Object.entries(limits).map(([title, value]) => [title, value ?? "–"]),
     ),
   ];
+  return [createBlock("columns", ...tables.map((table) => createBlock("scroll", table)))];
 }
 
 function formatRate(rate) {
