@@ -121,11 +121,7 @@ public abstract class FieldWriter {
     /** Returns the length of the longest string. Rows are often in key order, so a repeated string is packed once. */
     private int packStrings(long[] codes, int[] selectedRows, int first, int end) {
         StringDictionary dictionary = column.getDictionary();
-        if (plain && dictionary.getMaxLength() < Long.BYTES) {
-            packShortStrings(dictionary, codes, selectedRows, first, end);
-            return dictionary.getMaxLength();
-        }
-        if (plain && dictionary.size() >= MIN_PREFETCHED_SIZE) {
+        if (dictionary.size() >= MIN_PREFETCHED_SIZE && dictionary.getMaxLength() >= Long.BYTES && plain) {
             prefetchStrings(dictionary, codes, selectedRows, first, end);
         }
         stagedStrings.setLength(0);
@@ -149,16 +145,6 @@ public abstract class FieldWriter {
             packedStrings[i - first] = packed;
         }
         return maxLength;
-    }
-
-    /** Packing a repeated string again costs less than a mispredicted branch at the end of each run. */
-    private void packShortStrings(StringDictionary dictionary, long[] codes, int[] selectedRows, int first, int end) {
-        int[] offsets = dictionary.getOffsets();
-        byte[] bytes = dictionary.getBytes();
-        for (int i = first; i < end; i++) {
-            int code = (int) codes[selectedRows[i]];
-            packedStrings[i - first] = packString(ByteReader.getLong(bytes, offsets[code]), offsets[code + 1] - offsets[code]);
-        }
     }
 
     /** The loop has no branch, so its cache misses overlap. */

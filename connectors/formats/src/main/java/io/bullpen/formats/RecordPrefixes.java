@@ -17,8 +17,6 @@ public final class RecordPrefixes {
 
     private final int[] offsets = new int[Vector.BATCH_CAPACITY + 1];
     private byte[] array = {};
-/** Keeps the JIT compiler from removing the loads of {@link #prefetchPrefixes}. */
-int prefetchedBits;
 
     void beginBatch() {
         targets[0].setLength(0);
@@ -35,15 +33,6 @@ int prefetchedBits;
     void finishBatch(int maxPrefixBytes) {
         maxBytes = maxPrefixBytes + ByteWriter.COPY_PADDING_BYTES;
         array = targets[0].reserve(ByteWriter.COPY_PADDING_BYTES);
-    }
-
-    /** Loads the prefixes of {@code rows} in [first, end), in a loop so short that its cache misses overlap. */
-    void prefetchPrefixes(int[] rows, int first, int end) {
-        int bits = 0;
-        for (int i = first; i < end; i++) {
-            bits += array[offsets[rows[i]]] + array[offsets[rows[i] + 1]];
-        }
-        prefetchedBits = bits;
     }
 
     /** Starts a record with the prefix of {@code row}, and returns the index after it. */

@@ -145,9 +145,6 @@ public final class RowEncoder {
                 for (int i = 0; i < writers.length; i++) {
                     maxBytes += writers[i].beginChunk(fields[i], rows, first, end);
                 }
-                if (prefixes != null && prefixRows != null) {
-                    prefixes.prefetchPrefixes(prefixRows, first, end);
-                }
                 RecordLoop loop = runLoop == null || hasShortRuns(partitions, first, end) ? rowLoop : runLoop;
                 int runStart = first;
                 while (runStart < end) {
