@@ -24,6 +24,7 @@ One file per design decision, with the options, their measurements and the wrong
 - [One definition per aggregate](aggregate-definitions.md)
 - [Decimal types above 38 digits](decimal-types.md)
 - [Packed rows, tiles, and one row order per key set](tiles.md)
+- [The passes over a tile](tile-passes.md)
 - [A pool of work items, and the task as a whole worker](work-items.md)
 - [Expressions and windows on tiles, with the Vector API](vector-kernels.md)
 
@@ -52,6 +53,7 @@ One file per design decision, with the options, their measurements and the wrong
 - [Forming fewer pairs in interval joins](join-pairs.md)
 - [One history per key for all filters of OVER](frame-groups.md)
 - [Window state as immutable segments](window-segments.md)
+- [Many keys: deferred rows, and a dictionary per shard](deferred-rows.md)
 - [Joins of streams on the state store, and aggregates without pairs](joins-in-logs.md)
 - [Large reference tables that change often](reference-tables.md)
 
