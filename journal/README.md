@@ -45,6 +45,7 @@ One file per design decision, with the options, their measurements and the wrong
 - [One memory account, and state on disk](memory-account.md)
 - [Bounding a worker's memory](worker-memory.md)
 - [The files of checkpoints](checkpoint-files.md)
+- [The pause of a checkpoint, paging and small heaps](state-at-scale.md)
 - [Compressing page files](checkpoint-compression.md)
 - [When to take a checkpoint, and how to measure its effect](checkpoint-timing.md)
 - [Stored names and release fixtures](stored-formats.md)

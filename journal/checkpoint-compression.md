@@ -36,6 +36,11 @@ So the brokers get 0.6 to 0.7 times the bytes, and a blob store 0.3 times. I had
 the other values are nearly random: the order-0 entropy of the columns alone is 30, 58 and 51 MB. Level 3 saved 2% to 7%, and a window of 4 MiB, which finds equal
 panes of different windows, 1% to 6%. Both took longer, and neither was kept.
 
+Clearing the rows of an open chunk when it is sealed took the records of the options workload's histories from 4.5 to 3.4 MB, of 14.8 MB in all.
+
+On the broker, the main job at 1M events/s now takes 5.9 MB/s of checkpoints, against 7.6 MB/s in 0.3.0, in one run each. The codec is 7% to 8% of a worker's time on the options workload during a
+catch-up. Half of that is Zstandard, whose search for matches no parameter made much cheaper.
+
 ## The interval
 
 Its budget was 4 raw bytes per event, of which about 2 reached a broker. It is now 2 compressed ones, so the interval is shorter at the same load. A moved shard replays that much, so the limit first fell from 30 to 15 s.

@@ -24,6 +24,8 @@ Operators have since moved into pages, so a state file has only headers and loca
 
 ## Upload volume
 
+[checkpoint-compression](checkpoint-compression.md) has replaced the zeros, and the rule for the interval.
+
 `standard.sql` at 2M events/s uploaded 110 MB per checkpoint: 51 MB of chunks of frames, half of them already dead, 25 MB of their records, and 20 MB of flushed panes.
 
 | option | verdict |

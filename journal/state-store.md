@@ -117,8 +117,10 @@ that change, three times the memory gave about 150,000 events/s on two saturated
 
 The delay after a kill is the checkpoint interval of 30 s, the restart of the only worker, and the replay on cold code.
 
+The later work on the pause, paging and recovery is in [state-at-scale](state-at-scale.md).
+
 ## Next
 
-1. A checkpoint of 2.5M keys per shard still pauses it for 74 to 337 ms, where the aim is 10 ms. It rewrites the whole journal of addresses now and then, appends the new keys, and flushes the open panes. Do each in slices before the cut.
+1. Records in place, with a copy of only the changed ones for a checkpoint, would spare the garbage and the cleaner. They would not gather the frequent keys.
 2. Move the buffers of exchanges and results to pages, so that the heap can be small (K32).
 3. A rescale maps the keys once per operator; once per key table would do. `StringInterner.cachedCodes` has the size of the worker's dictionary in every shard.

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class EntryLog extends PagedStructure {
     private static final int OFFSET_MASK = MAX_PAGE_BYTES - 1;
 
+    private static final double REPEATED_BYTES_FACTOR = 8;
+
     /** In ascending order. */
     private final Long2ObjectLinkedOpenHashMap<StatePage> pages = new Long2ObjectLinkedOpenHashMap<>(2);
 
@@ -31,6 +33,10 @@ public final class EntryLog extends PagedStructure {
     private long endPosition = MAX_PAGE_BYTES;
     private long liveBytes;
     private long allocatedBytes;
+
+    // The bytes that have been appended since the last checkpoint, and in the interval before it.
+    private long appendedBytes;
+    private long previousBytes;
 
     EntryLog(StateSpace space, String name) {
         super(space, name);
@@ -87,6 +93,7 @@ public final class EntryLog extends PagedStructure {
         long position = (page.index << MAX_PAGE_SHIFT) + page.length;
         page.appendEntry(size);
         liveBytes += size;
+        appendedBytes += size;
         endPosition = (page.index << MAX_PAGE_SHIFT) + Math.min(page.length, MAX_PAGE_BYTES);
         if (page.length >= MAX_PAGE_BYTES) {
             tail = null;
@@ -190,6 +197,15 @@ public final class EntryLog extends PagedStructure {
     }
 
     @Override
+    void prepareFreeze() {
+        previousBytes = appendedBytes;
+        appendedBytes = 0;
+        if (tail != null && tail.length > computeMaxRepeatedBytes()) {
+            tail = null;
+        }
+    }
+
+    @Override
     void writeFields(ByteWriter target) {
         target.writeVarint(firstPosition);
         target.writeVarint(endPosition);
@@ -207,9 +223,20 @@ public final class EntryLog extends PagedStructure {
         return addPage(index, length);
     }
 
+    /**
+     * Each checkpoint repeats an open tail that has changed, and lists all pages. The sum of both is least if the size of a page
+     * follows the square root of the log's.
+     */
+    private long computeMaxRepeatedBytes() {
+        return (long) (REPEATED_BYTES_FACTOR * Math.sqrt((double) liveBytes));
+    }
+
+    /** A checkpoint may close the tail, so its size also follows the bytes that are appended between two checkpoints. */
     private StatePage addTail(int size) {
-        StatePage page =
-                addPage(Math.ceilDiv(endPosition, MAX_PAGE_BYTES), Math.max(size, computePageBytes(liveBytes, size)));
+        long byteCount = Math.max(Math.max(appendedBytes, previousBytes), PAGES_PER_STRUCTURE * computeMaxRepeatedBytes());
+        StatePage page = addPage(
+                Math.ceilDiv(endPosition, MAX_PAGE_BYTES),
+                Math.max(size, computePageBytes(Math.min(liveBytes, byteCount), size)));
         tail = page;
         tailWritable = false;
         return page;

@@ -1,5 +1,8 @@
 package io.bullpen.state;
 
+import java.nio.file.Path;
+import com.github.luben.zstd.util.Native;
+import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.Zstd;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
@@ -14,13 +17,16 @@ import java.util.List;
  * alike, and passes that to Zstandard. See journal/checkpoint-compression.md.
  *
  * <pre>
- * file:    | length of the body: varint | the body, compressed |
+ * file:    | length of the body: varint | the body, in Zstandard frames |
  * body:    | length of the entry list: varint | entry list | each matrix, in the order of their first entries |
  * entries: | for each page: number of its structure: varint | size of each entry, negative if it is discarded: varint | 0 |
  * </pre>
  */
 public final class PageFileCodec {
     private static final int COMPRESSION_LEVEL = 1;
+
+    /** No garbage collection can begin while Zstandard uses an array, so one call takes only about a millisecond. */
+    private static final int FRAME_BYTES = 1 << 19;
 
     /** Larger entries share a matrix only if their sizes are equal. Most have columns of their own. */
     private static final int MAX_PADDED_BYTES = 2048;
@@ -40,6 +46,15 @@ public final class PageFileCodec {
     private int length;
 
     PageFileCodec() {}
+
+    /** Loads the native code of Zstandard. It is unpacked to the temporary directory, or if that forbids execution, to {@code fallbackDirectory}. */
+    public static void loadLibrary(Path fallbackDirectory) {
+        try {
+            Native.load();
+        } catch (LinkageError _) {
+            Native.load(fallbackDirectory.toFile());
+        }
+    }
 
     /** Returns the pages of what {@link PageFile#takeCompressedBytes} has returned. Discarded entries are zeros. */
     public static ByteSlice decompressPages(ByteSlice compressed) {
@@ -92,13 +107,23 @@ public final class PageFileCodec {
                 matrix.writeRows(pages, body);
             }
         }
-        int capacity = ByteWriter.MAX_VARINT_BYTES + (int) Zstd.compressBound(body.getLength());
         // The pages have been copied, so their array can take the result.
-        byte[] file = pages.length >= capacity ? pages : new byte[capacity];
-        int start = ByteWriter.putVarint(file, 0, body.getLength());
-        long frameLength = Zstd.compressByteArray(
-                file, start, file.length - start, body.getArray(), 0, body.getLength(), COMPRESSION_LEVEL);
-        return new ByteSlice(file, 0, start + (int) frameLength);
+        return compressBody(body, pages);
+    }
+
+    private static ByteSlice compressBody(ByteWriter body, byte[] freeArray) {
+        int capacity = ByteWriter.MAX_VARINT_BYTES
+                + body.getLength()
+                + Math.ceilDiv(body.getLength(), FRAME_BYTES) * ((int) Zstd.compressBound(FRAME_BYTES) - FRAME_BYTES);
+        byte[] file = freeArray.length >= capacity ? freeArray : new byte[capacity];
+        int end = ByteWriter.putVarint(file, 0, body.getLength());
+        try (ZstdCompressCtx context = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL)) {
+            for (int start = 0; start < body.getLength(); start += FRAME_BYTES) {
+                int byteCount = Math.min(FRAME_BYTES, body.getLength() - start);
+                end += context.compressByteArray(file, end, file.length - end, body.getArray(), start, byteCount);
+            }
+        }
+        return new ByteSlice(file, 0, end);
     }
 
     private void addEntry(int structureNumber, int signedSize) {

@@ -9,6 +9,9 @@ public abstract sealed class PagedStructure permits RecordTable, RecordArray, En
     static final int MAX_PAGE_SHIFT = 16;
     static final int MAX_PAGE_BYTES = 1 << MAX_PAGE_SHIFT;
 
+    /** A structure has at least this many pages, unless they have the least size. */
+    static final int PAGES_PER_STRUCTURE = 8;
+
     /** The most bytes of one record or entry. */
     public static final int MAX_RECORD_BYTES = 1 << 29;
 
@@ -81,7 +84,7 @@ public abstract sealed class PagedStructure permits RecordTable, RecordArray, En
     /** Returns the size of a new page of a structure that has {@code byteCount} bytes, so that its unused end is small. */
     final int computePageBytes(long byteCount) {
         return Integer.highestOneBit(
-                Math.clamp(byteCount / 8, FrameAllocator.MIN_FRAME_BYTES, space.store.getMaxPageBytes()));
+                Math.clamp(byteCount / PAGES_PER_STRUCTURE, FrameAllocator.MIN_FRAME_BYTES, space.store.getMaxPageBytes()));
     }
 
     /** Returns the size of a page in which several items of {@code itemBytes} fit, or 0 if one should get a frame of its own size. */

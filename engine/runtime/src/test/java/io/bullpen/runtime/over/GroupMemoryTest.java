@@ -73,9 +73,9 @@ class GroupMemoryTest {
         assertThat(measureBytes(harness)).isBetween(3L * frameRows / 2, 6L * frameRows);
     }
 
-    /** A checkpoint repeats the last page of a log, of up to 64 KiB, and the record of each changed key. */
+    /** A checkpoint repeats the record of each changed key, which lists all its chunks. */
     @ParameterizedTest
-    @CsvSource({"100000, 128000, 140, 68000", "1000, 1600, 10, 1000"})
+    @CsvSource({"100000, 128000, 140, 4000", "1000, 1600, 10, 600"})
     void checkpointsOnlyTheChangedPagesOfAFrame(int frameRows, int oldRowCount, int newRowCount, long maxBytes) {
         GroupHarness harness = createHarness(
                 OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.ROWS, frameRows), 0));
@@ -238,7 +238,7 @@ class GroupMemoryTest {
         long byteCount =
                 (long) state.getHeader().length() + state.freezeSpaces(freezer).length();
         for (PageFile file : freezer.listFiles()) {
-            byteCount += file.isFrozen() ? file.takeBytes().length() : 0;
+            byteCount += file.isFrozen() ? file.takeCompressedBytes().length() : 0;
         }
         return byteCount;
     }

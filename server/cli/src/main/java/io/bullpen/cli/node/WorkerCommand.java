@@ -1,5 +1,7 @@
 package io.bullpen.cli.node;
 
+import java.nio.file.Files;
+import io.bullpen.state.PageFileCodec;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.common.MemorySizes;
@@ -99,6 +101,7 @@ public final class WorkerCommand implements Callable<Integer> {
         long pageBytes = resolvePageBytes();
         Credentials credentials = node.readCredentials(lifecycle);
         lifecycle.prepareProcess(node.getPort());
+        loadCompressionLibrary();
         NodeEnvironment environment = node.openEnvironment(lifecycle.getHost(), credentials, _ -> {});
         long heapBytes = Runtime.getRuntime().maxMemory();
         long taskHeapBytes = Math.max(heapBytes - PROCESS_BYTES, heapBytes / 2);
@@ -121,6 +124,17 @@ public final class WorkerCommand implements Callable<Integer> {
         worker.start();
         return lifecycle.runUntilSignal(
                 "worker %s with %d task threads".formatted(id, threadCount), () -> drainWorker(worker));
+    }
+
+    /** A failure at the first checkpoint would restart the dataflow without end. */
+    private void loadCompressionLibrary() throws IOException {
+        try {
+            PageFileCodec.loadLibrary(Files.createDirectories(node.getDataDirectory()));
+        } catch (LinkageError failure) {
+            throw new CommandException(
+                    "cannot load Zstandard from java.io.tmpdir or --data-dir; mount one of them without noexec: "
+                            + failure.getMessage());
+        }
     }
 
     private long resolvePageBytes() {

@@ -1,0 +1,80 @@
+# The pause of a checkpoint, paging and small heaps
+
+With all operators in the [store](state-store.md), its targets were still missed. Unless a figure says otherwise, it is one run on an AMD EPYC.
+
+## The pause
+
+A checkpoint of 2.5M keys paused its shard for 74 to 337 ms. The target is 10 ms.
+
+| cause | change |
+| --- | --- |
+| The journal of each directory was written at the cut, and now and then whole | It is appended 512 changes at a time, as they occur. A rolling pass replaces the rewrite. A word takes about 5 bytes in place of 8 to 24. |
+| Up to 16,384 new keys per table | 1,024 |
+| The flush of the windows' buffers | It yields between buckets of keys |
+| Listing all pages, at about 250 ns each, and the headers of 100 operators: 11 to 29 ms for 1 GB of the options workload | Work items of 2,048 pages |
+
+Listing pages on another thread needs a snapshot of their live bytes, and so arrays in place of page objects. It was not built: the step is delayed by
+those 11 to 29 ms, which is little beside its own duration, and the thread is free in between.
+
+A first journal kept its old entries as long as they were valid. A restore then needed old files for four keys, which `PagedFrameTest` noticed. A small directory that has
+mostly changed is now written whole. Journals and keys have files of their own, which a restore fetches first. That pinned a prefix of Kafka's partition even for a tiny state, so one below 4 KiB is always rewritten.
+
+`max_snapshot_millis` used to include the wait for a thread. It is now the longest work item, by the clock, so it includes a garbage collection that falls into one.
+
+## The tail of a log
+
+Each checkpoint repeated the last page of each changed log, up to 64 KiB for a few new bytes.
+
+| option | verdict |
+| --- | --- |
+| Upload only the new part of the page | Not built. A page would be in several files, each of which a restore must fetch whole. |
+| Close the page at each checkpoint | Not built. A slow log of a day would have 17,000 pages, and their list would exceed the page. |
+| **Close it above 8 times the square root of the log's bytes** | Chosen. That balances the repeated bytes and the list. |
+
+With compression, the two cases of `GroupMemoryTest` upload 3,498 and 531 bytes in place of 43,808 and 884. Release 0.3.0's bounds were 1,300 and 300. The rest is the key's record, which lists all its chunks.
+
+## Paging
+
+The queries of `large-state` read a preloaded log of 5M symbols with two threads on four cores. The state ends at about 1.1 GB, and the small worker has 300 MB of pages. The file is in the kernel's cache; a real disk has not been measured.
+
+| | Zipf | in memory, events/s | paged, at the end | ratio |
+| --- | --- | ---: | ---: | ---: |
+| before | 0.9 | 1,010,000 to 1,250,000 | 290,000 to 470,000 | about 0.35 |
+| after; two runs on an idle machine | 0.978 | 1,352,000 and 1,070,000 | 552,000 and 721,000 | 0.41 and 0.67 |
+| mix 42867, four threads, 3.3 GB in 950 MB; 12M events from a cold start | its own | 34 s | 37 s | 0.9 |
+
+The changes were not timed separately, and the first row has another skew. In the profile before them:
+
+| share of the pool's time | change |
+| --- | --- |
+| 6% loaded whole pages, because reads of their records were counted without end | They count only while a quarter of the memory turns over |
+| 10% read deques, and then read them again to append | The first read moves an evicted record |
+| 8% cleaned tables, a third of it in cache misses on page objects | An array marks the sparse pages |
+| 8% interned strings one cache miss after another | They are prefetched |
+
+Half of the time is now one `pread` per record, about four per cold key. Such small records also leave little to evict: directories and the index of keys take about 60 bytes per key, and so 60% of those 300 MB.
+Mapping the file would hide the system calls only while the kernel caches it, and was not tried.
+
+Cleaning at a third instead of half of a page, while memory is ample, would halve the moved bytes. A table then exceeded twice its live bytes, so that was dropped.
+
+## Key tables
+
+A table was swept only after 2 MiB of growth, because a sweep reads all segments of its windows. That growth is now a 64th of the shard's state, from 32 KiB on.
+`ExpiringStateTest` and `KeyTimeoutTest` have the bounds of 0.3.0 again.
+
+## Small heaps
+
+With four threads and 600 MB, 61 queries of mix 88011 exhausted the heap twice in 140 s. A dump had 332 MB live in an old generation of 360 MB. The account had noticed, but these did not yield:
+
+| MB | owner | change |
+| ---: | --- | --- |
+| 44 | the caches of short strings, and the dictionaries of readers | The caches follow the heap's size, and the dictionaries what is available |
+| 44 | free arrays of exchanges, output and readers | The pools empty as unreserved objects approach half of the account |
+
+The same case then ran for 120 s without exhaustion, and caught up to a delay of 1.3 s. It had four idle cores, and the first run three busy ones.
+
+## Changes of a reference table
+
+A table of 2M rows took 476, 723 and 1,336 single-row updates a second from 4, 8 and 16 clients, with the whole cluster on four cores and a delay of at most 1.1 s. The target is 1,000 from several.
+Each client waits for its commit. On a busier machine, a round took 12 ms: 4.5 for Kafka's transaction, 1.8 for the hold, 0.7 in the leader's queue, and 5 for the clients, parsing and binding. Four clients would
+need 4 ms, which is less than the transaction alone. Clients that do not wait for each row reach the rate with multi-row statements, or with [a topic](reference-tables.md#rows-from-a-topic).
