@@ -233,7 +233,8 @@ public final class EntryLog extends PagedStructure {
 
     /** A checkpoint may close the tail, so its size also follows the bytes that are appended between two checkpoints. */
     private StatePage addTail(int size) {
-        long byteCount = Math.max(Math.max(appendedBytes, previousBytes), PAGES_PER_STRUCTURE * computeMaxRepeatedBytes());
+        long byteCount =
+                Math.max(Math.max(appendedBytes, previousBytes), PAGES_PER_STRUCTURE * computeMaxRepeatedBytes());
         StatePage page = addPage(
                 Math.ceilDiv(endPosition, MAX_PAGE_BYTES),
                 Math.max(size, computePageBytes(Math.min(liveBytes, byteCount), size)));

@@ -83,8 +83,8 @@ public abstract sealed class PagedStructure permits RecordTable, RecordArray, En
 
     /** Returns the size of a new page of a structure that has {@code byteCount} bytes, so that its unused end is small. */
     final int computePageBytes(long byteCount) {
-        return Integer.highestOneBit(
-                Math.clamp(byteCount / PAGES_PER_STRUCTURE, FrameAllocator.MIN_FRAME_BYTES, space.store.getMaxPageBytes()));
+        return Integer.highestOneBit(Math.clamp(
+                byteCount / PAGES_PER_STRUCTURE, FrameAllocator.MIN_FRAME_BYTES, space.store.getMaxPageBytes()));
     }
 
     /** Returns the size of a page in which several items of {@code itemBytes} fit, or 0 if one should get a frame of its own size. */

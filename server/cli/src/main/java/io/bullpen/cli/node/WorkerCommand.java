@@ -1,7 +1,5 @@
 package io.bullpen.cli.node;
 
-import java.nio.file.Files;
-import io.bullpen.state.PageFileCodec;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.bullpen.cli.common.CommandException;
 import io.bullpen.cli.common.MemorySizes;
@@ -13,8 +11,10 @@ import io.bullpen.environment.ProcessCpuMeter;
 import io.bullpen.environment.ThreadScheduler;
 import io.bullpen.security.Credentials;
 import io.bullpen.session.read.SegmentScanner;
+import io.bullpen.state.PageFileCodec;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.Callable;

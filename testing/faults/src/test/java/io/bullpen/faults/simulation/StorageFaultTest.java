@@ -17,6 +17,7 @@ import io.bullpen.faults.promise.StorageFaultFixture;
 import io.bullpen.simulation.SimulatedLog;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -208,11 +209,11 @@ class StorageFaultTest extends StorageFaultFixture implements ClusterInternals {
 
     @Test
     void boundsCheckpointAndPositionStorage() {
-        runFeed(20_000);
-        int stateFileCount = countRecords(CHECKPOINT_TOPIC);
-        runFeed(60_000);
+        IntSummaryStatistics earlyCounts = sampleCheckpointRecords(20_000);
+        IntSummaryStatistics lateCounts = sampleCheckpointRecords(60_000);
 
-        assertThat(countRecords(CHECKPOINT_TOPIC)).isBetween(2, stateFileCount + 2);
+        assertThat(lateCounts.getMin()).isBetween(2, earlyCounts.getMin() + 2);
+        assertThat(lateCounts.getMax()).isLessThanOrEqualTo(2 * earlyCounts.getMin() + 2);
         assertThat(simulator
                         .awaitResult(PositionSnapshot.readSnapshot(client, POSITIONS))
                         .listKeys())
@@ -247,6 +248,17 @@ class StorageFaultTest extends StorageFaultFixture implements ClusterInternals {
         runFeed(10_000);
 
         assertOutputEqualsReference();
+    }
+
+    /** Runs the feed, and counts the records throughout its last 3 s. The previous checkpoint exists until the next sweep. */
+    private IntSummaryStatistics sampleCheckpointRecords(int durationMillis) {
+        runFeed(durationMillis - 3000);
+        IntSummaryStatistics counts = new IntSummaryStatistics();
+        for (int sample = 0; sample < 30; sample++) {
+            runFeed(100);
+            counts.accept(countRecords(CHECKPOINT_TOPIC));
+        }
+        return counts;
     }
 
     private int findWriterTask() {
