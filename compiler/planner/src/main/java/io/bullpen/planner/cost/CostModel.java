@@ -1,5 +1,8 @@
 package io.bullpen.planner.cost;
 
+import io.bullpen.plan.physical.LatestRows;
+import io.bullpen.plan.physical.ResultChanges;
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Frame;
@@ -240,7 +243,10 @@ public final class CostModel {
             case PhysicalOperator.PaneAggregate _ when runPaneIds.contains(node.id()) -> RUN_UPDATE_NANOS;
             case PhysicalOperator.PaneAggregate pane -> pane.combining() ? PARTIAL_NANOS : UPDATE_NANOS;
             case PhysicalOperator.WindowMerge _ -> PARTIAL_NANOS;
-            case PhysicalOperator.WholeKey _ -> UPDATE_NANOS;
+            case LatestRows _ -> STORED_ROW_NANOS;
+case RunningGroups groups -> PARTIAL_NANOS * (groups.revised() ? Math.max(1, groups.calls().size()) : 1);
+case ResultChanges _ -> STORED_ROW_NANOS;
+case PhysicalOperator.WholeKey _ -> UPDATE_NANOS;
             case PhysicalOperator.Join _ -> STORED_ROW_NANOS;
             case PhysicalOperator.TableJoin _ -> TABLE_SEARCH_NANOS;
             case PhysicalOperator.Union _ -> 0;

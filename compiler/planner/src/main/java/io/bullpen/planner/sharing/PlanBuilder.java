@@ -1,5 +1,6 @@
 package io.bullpen.planner.sharing;
 
+import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.RankFunction;
@@ -180,7 +181,12 @@ public final class PlanBuilder {
                                 source.addPipeline(input.pipeline()), top.keys(), top.order(), top.limit(), paneNanos)
                         .enforceProperties(input.placement(), input.order());
             }
-            case FilledWindows _, ResultChanges _ -> source.addPipeline(input.pipeline());
+            // No snapshot selects a row that another follows in the same interval. So the readers absorb a hot key.
+case LatestRows latest
+when latest.time() == null ->
+    addRankFilter(source.addPipeline(input.pipeline()), latest.keys(), List.of(new SortKey(PhysicalOperator.TIME, /* descending= */ true, /* nullsFirst= */ false)), 1, latest.intervalNanos())
+        .enforceProperties(input.placement(), input.order());
+case FilledWindows _, ResultChanges _ -> source.addPipeline(input.pipeline());
             // The routing also returns the partial aggregates of split keys to their owners.
             case RunningGroups groups
             when !groups.revised() -> source.addExchange(new Exchange(input.placement(), input.order()));

@@ -53,6 +53,7 @@ final class LatestRowsOperator extends WholeKeyOperator {
     private final RevisionOutput revisions;
     private final ByteWriter rowBytes = new ByteWriter();
     private final IntArrayList dueIds = new IntArrayList();
+private final IntArrayList expiredIds = new IntArrayList();
     private final long[] addresses = new long[KEYS_PER_BATCH];
     private @Nullable RecordTable selected;
     private @Nullable PendingKeys pending;
@@ -98,9 +99,18 @@ final class LatestRowsOperator extends WholeKeyOperator {
         deadlines = hasHorizon ? new KeyDeadlines(opened, selected, this::readDeadlines, this::tryRemoveRow) : null;
     }
 
-    /** No step spans a change of a table, so only its first snapshot can have other versions than the one before. */
     @Override
-    void prepareStep(Step step) {
+void prepareStep(Step step) {
+    if (deadlines != null) {
+        deadlines.removeExpiredKeys(step.start().timeNanos());
+        getState().getStoredKeys().releaseKeys(expiredIds);
+        expiredIds.clear();
+    }
+    markRejoinedKeys(step);
+}
+
+/** No step spans a change of a table, so only its first snapshot can have other versions than the one before. */
+private void markRejoinedKeys(Step step) {
         long snapshotNanos = getPending().findSnapshotNanos(step.start().timeNanos());
         if (getSelected().getRecordCount() == 0
                 || snapshotNanos > step.end().timeNanos()
@@ -153,9 +163,7 @@ final class LatestRowsOperator extends WholeKeyOperator {
             emitKey(dueIds.getInt(index));
             getPending().getRecords().removeRecord(dueIds.getInt(index));
         }
-        if (finished && deadlines != null) {
-            deadlines.removeExpiredKeys(step.end().timeNanos());
-        }
+        
         return finished;
     }
 
@@ -311,7 +319,10 @@ final class LatestRowsOperator extends WholeKeyOperator {
 
     private boolean tryRemoveRow(int keyId) {
         getSelected().removeRecord(keyId);
-        return true;
+if (!getPending().containsKey(keyId)) {
+    expiredIds.add(keyId);
+}
+return true;
     }
 
     private RecordTable getSelected() {

@@ -44,7 +44,13 @@ final class KeyIds {
         return id;
     }
 
-    /** Makes the next allocations return {@code ids}, which are already in use. */
+    void freeId(int id) {
+    usedIds.clear(id);
+    nextFreeId = Math.min(nextFreeId, id);
+    count--;
+}
+
+/** Makes the next allocations return {@code ids}, which are already in use. */
     void assignIds(int[] ids) {
         for (int i = ids.length - 1; i >= 0; i--) {
             assignedIds.add(ids[i]);
