@@ -45,14 +45,16 @@ final class SelectedRows {
     /** A row, with its results at the last snapshot. It can be revised until {@code lastNanos}. */
     private static final class Selection {
         final EventRow row;
-        final long number;
+        final List<@Nullable Object> key;
+final long number;
         final long lastNanos;
         boolean replaced;
         List<KeyedInput.Entry> entries = List.of();
         List<EvaluationError> errors = List.of();
 
-        Selection(EventRow row, long number, long lastNanos) {
-            this.row = row;
+        Selection(EventRow row, List<@Nullable Object> key, long number, long lastNanos) {
+this.row = row;
+this.key = key;
             this.number = number;
             this.lastNanos = lastNanos;
         }
@@ -94,7 +96,7 @@ final class SelectedRows {
                 output.removeRow(row, EvaluationError.REVISION_TOO_LATE);
                 continue;
             }
-            var selection = new Selection(row, rowCount++, lastNanos);
+            var selection = new Selection(row, entry.row().key(), rowCount++, lastNanos);
             Selection previous = lastByKey.put(entry.row().key(), selection);
             if (previous != null && row.timeNanos() <= previous.lastNanos) {
                 previous.replaced = true;
@@ -125,7 +127,10 @@ final class SelectedRows {
                 joined.remove(selection);
             } else if (!tables.isEmpty()) {
                 joined.add(selection);
-            }
+            } else if (selection.entries.isEmpty()) {
+    // Replacing it changes no group. This bounds the memory for a sample of the groups.
+    lastByKey.remove(selection.key, selection);
+}
         }
         changed.clear();
         previousNanos = timeNanos;
