@@ -4,6 +4,7 @@ import io.bullpen.runtime.state.OperatorState;
 import io.bullpen.state.Memory;
 import io.bullpen.state.RecordTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.function.LongConsumer;
 
 /**
@@ -34,6 +35,7 @@ final class SortedMultisets {
 
     private final RecordTable roots;
     private final RecordTable nodes;
+private long[] rootAddresses = {};
 
     // The arguments of the current change.
     private long[] words = {};
@@ -50,7 +52,14 @@ final class SortedMultisets {
         nodes = state.openTable(name + "_nodes");
     }
 
-    /** Returns the number of values, with repetitions. */
+    /** Reads the roots of {@code count} keys as one batch, from the disk or into the CPU's cache. */
+void prefetchRoots(int[] keyIds, int count) {
+    rootAddresses = LongArrays.grow(rootAddresses, count, 0);
+    roots.readRecordsForUpdate(keyIds, count, rootAddresses);
+    Memory.prefetch(rootAddresses, count, 0);
+}
+
+/** Returns the number of values, with repetitions. */
     long countValues(int keyId) {
         return Memory.getLong(roots.readRecord(keyId) + SIZE_OFFSET);
     }
@@ -80,7 +89,7 @@ final class SortedMultisets {
         long node = roots.readRecord(keyId);
         long remaining = rank;
         while (true) {
-            int prefixBytes = getPrefixBytes(node);
+int prefixBytes = getPrefixBytes(node);
             long entry = node + HEADER_BYTES;
             for (; remaining >= getCount(entry); entry += getEntryBytes(entry, prefixBytes)) {
                 remaining -= getCount(entry);
