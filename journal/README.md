@@ -41,6 +41,7 @@ One file per design decision, with the options, their measurements and the wrong
 - [Joins and unions of streams](stream-joins.md)
 - [Several streams in one dataflow](several-streams.md)
 - [Windows in a time zone](time-zones.md)
+- [Changing results](changing-results.md)
 - [The state store](state-store.md)
 - [One memory account, and state on disk](memory-account.md)
 - [Bounding a worker's memory](worker-memory.md)

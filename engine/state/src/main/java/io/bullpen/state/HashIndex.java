@@ -75,28 +75,28 @@ public final class HashIndex {
     }
 
     /** Removes {@code id}, which has been added with {@code hash}. The entries that follow close the gap. */
-public void removeId(int hash, int id) {
-    space.acquire();
-    int segment = getSegment(hash);
-    int gap = hash;
-    while (Memory.getLong(getSlotAddress(segment, gap)) != ((long) hash << Integer.SIZE | (id + 1))) {
-        if (Memory.getLong(getSlotAddress(segment, gap++)) == 0) {
-            throw new IllegalArgumentException("the index has no ID %d with the hash %d".formatted(id, hash));
+    public void removeId(int hash, int id) {
+        space.acquire();
+        int segment = getSegment(hash);
+        int gap = hash;
+        while (Memory.getLong(getSlotAddress(segment, gap)) != ((long) hash << Integer.SIZE | (id + 1))) {
+            if (Memory.getLong(getSlotAddress(segment, gap++)) == 0) {
+                throw new IllegalArgumentException("the index has no ID %d with the hash %d".formatted(id, hash));
+            }
         }
-    }
-    for (int slot = gap + 1; Memory.getLong(getSlotAddress(segment, slot)) != 0; slot++) {
-        long entry = Memory.getLong(getSlotAddress(segment, slot));
-        int probeCount = (slot - (int) (entry >>> Integer.SIZE)) & masks[segment];
-        if (probeCount >= slot - gap) {
-            Memory.putLong(getSlotAddress(segment, gap), entry);
-            gap = slot;
+        for (int slot = gap + 1; Memory.getLong(getSlotAddress(segment, slot)) != 0; slot++) {
+            long entry = Memory.getLong(getSlotAddress(segment, slot));
+            int probeCount = (slot - (int) (entry >>> Integer.SIZE)) & masks[segment];
+            if (probeCount >= slot - gap) {
+                Memory.putLong(getSlotAddress(segment, gap), entry);
+                gap = slot;
+            }
         }
+        Memory.putLong(getSlotAddress(segment, gap), 0);
+        idCounts[segment]--;
     }
-    Memory.putLong(getSlotAddress(segment, gap), 0);
-    idCounts[segment]--;
-}
 
-/** Removes the IDs that {@code filter} rejects. */
+    /** Removes the IDs that {@code filter} rejects. */
     public void retainIds(IntPredicate filter) {
         space.acquire();
         for (int segment = 0; segment < masks.length; segment++) {

@@ -1,15 +1,15 @@
 package io.bullpen.planner.cost;
 
-import io.bullpen.plan.physical.LatestRows;
-import io.bullpen.plan.physical.ResultChanges;
-import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Frame;
+import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.ResultChanges;
 import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.plan.physical.Slicing;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
@@ -244,9 +244,10 @@ public final class CostModel {
             case PhysicalOperator.PaneAggregate pane -> pane.combining() ? PARTIAL_NANOS : UPDATE_NANOS;
             case PhysicalOperator.WindowMerge _ -> PARTIAL_NANOS;
             case LatestRows _ -> STORED_ROW_NANOS;
-case RunningGroups groups -> PARTIAL_NANOS * (groups.revised() ? Math.max(1, groups.calls().size()) : 1);
-case ResultChanges _ -> STORED_ROW_NANOS;
-case PhysicalOperator.WholeKey _ -> UPDATE_NANOS;
+            case RunningGroups groups ->
+                PARTIAL_NANOS * (groups.revised() ? Math.max(1, groups.calls().size()) : 1);
+            case ResultChanges _ -> STORED_ROW_NANOS;
+            case PhysicalOperator.WholeKey _ -> UPDATE_NANOS;
             case PhysicalOperator.Join _ -> STORED_ROW_NANOS;
             case PhysicalOperator.TableJoin _ -> TABLE_SEARCH_NANOS;
             case PhysicalOperator.Union _ -> 0;

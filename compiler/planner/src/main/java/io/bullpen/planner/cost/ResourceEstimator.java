@@ -1,23 +1,23 @@
 package io.bullpen.planner.cost;
 
-import io.bullpen.plan.physical.GroupExpiry;
-import io.bullpen.plan.physical.LatestRows;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.bullpen.plan.physical.ResultChanges;
-import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.functions.aggregate.AggregateDefinition;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.logical.JoinRange;
+import io.bullpen.plan.physical.GroupExpiry;
+import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.ResultChanges;
+import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.plan.physical.TopRows;
 import io.bullpen.plan.table.StreamTable;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Adds what the choice among plans ignores to the {@link CostModel}: the pairs of joins, the values that aggregates keep, and state. journal/admission.md has the measurements. */
 public final class ResourceEstimator {
@@ -118,11 +118,16 @@ public final class ResourceEstimator {
                 estimateWindowBytes(merge, rows.getInput(node), rows.getOutput(node));
             case PhysicalOperator.Join join -> estimateJoinBytes(join, rows.listInputs(node));
             case LatestRows latest ->
-    rows.countGroups(rows.getInput(node), latest.keys(), latest.time() == null ? horizonNanos : latest.horizonNanos())
-        * (KEY_BYTES + FIELD_BYTES * latest.columns().size());
-case RunningGroups groups -> estimateGroupBytes(node, groups);
-case ResultChanges changes -> countLiveGroups(node, changes.expiry()) * (KEY_BYTES + FIELD_BYTES * changes.values().size());
-case PhysicalOperator.WholeKey keyed -> {
+                rows.countGroups(
+                                rows.getInput(node),
+                                latest.keys(),
+                                latest.time() == null ? horizonNanos : latest.horizonNanos())
+                        * (KEY_BYTES + FIELD_BYTES * latest.columns().size());
+            case RunningGroups groups -> estimateGroupBytes(node, groups);
+            case ResultChanges changes ->
+                countLiveGroups(node, changes.expiry())
+                        * (KEY_BYTES + FIELD_BYTES * changes.values().size());
+            case PhysicalOperator.WholeKey keyed -> {
                 RowEstimate.Groups groups = rows.getOutput(node).groups();
                 double rowsPerKey = keyed instanceof TopRows top ? top.limit() : 1;
                 yield rows.countGroups(
@@ -137,25 +142,26 @@ case PhysicalOperator.WholeKey keyed -> {
     }
 
     /** Values are counted only where no retraction bounds them by the keys of LATEST. */
-private double estimateGroupBytes(PhysicalNode node, RunningGroups groups) {
-    double valueCount = groups.revised()
-        ? 0
-        : rows.getInput(node).sample().getSourceShare() * rows.countEvents(getLifetimeNanos(groups.expiry()));
-    return countLiveGroups(node, groups.expiry()) * (KEY_BYTES + PARTIAL_BYTES * groups.calls().size())
-        + (isUpper ? valueCount * VALUE_BYTES * countValueCalls(groups.calls()) : 0);
-}
+    private double estimateGroupBytes(PhysicalNode node, RunningGroups groups) {
+        double valueCount = groups.revised()
+                ? 0
+                : rows.getInput(node).sample().getSourceShare() * rows.countEvents(getLifetimeNanos(groups.expiry()));
+        return countLiveGroups(node, groups.expiry())
+                        * (KEY_BYTES + PARTIAL_BYTES * groups.calls().size())
+                + (isUpper ? valueCount * VALUE_BYTES * countValueCalls(groups.calls()) : 0);
+    }
 
-/** Returns the groups of a changing result that {@code node} holds. */
-private double countLiveGroups(PhysicalNode node, @Nullable GroupExpiry expiry) {
-    RowEstimate output = rows.getOutput(node);
-    return rows.countGroups(output, Objects.requireNonNull(output.groups()).keys(), getLifetimeNanos(expiry));
-}
+    /** Returns the groups of a changing result that {@code node} holds. */
+    private double countLiveGroups(PhysicalNode node, @Nullable GroupExpiry expiry) {
+        RowEstimate output = rows.getOutput(node);
+        return rows.countGroups(output, Objects.requireNonNull(output.groups()).keys(), getLifetimeNanos(expiry));
+    }
 
-private long getLifetimeNanos(@Nullable GroupExpiry expiry) {
-    return expiry == null ? horizonNanos : Math.max(1, expiry.delayNanos());
-}
+    private long getLifetimeNanos(@Nullable GroupExpiry expiry) {
+        return expiry == null ? horizonNanos : Math.max(1, expiry.delayNanos());
+    }
 
-private double estimateFrameBytes(PhysicalOperator.Over over, RowEstimate input) {
+    private double estimateFrameBytes(PhysicalOperator.Over over, RowEstimate input) {
         long longestNanos = over.getLongestFrameNanos();
         long keySpanNanos =
                 Math.min(over.keyTimeoutNanos(), longestNanos == Long.MAX_VALUE ? horizonNanos : longestNanos);

@@ -1,12 +1,12 @@
 package io.bullpen.planner.sharing;
 
-import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.RankFunction;
 import io.bullpen.plan.expression.SortKey;
 import io.bullpen.plan.expression.WindowGrid;
 import io.bullpen.plan.physical.FilledWindows;
+import io.bullpen.plan.physical.LatestRows;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Exchange;
@@ -182,11 +182,17 @@ public final class PlanBuilder {
                         .enforceProperties(input.placement(), input.order());
             }
             // No snapshot selects a row that another follows in the same interval. So the readers absorb a hot key.
-case LatestRows latest
-when latest.time() == null ->
-    addRankFilter(source.addPipeline(input.pipeline()), latest.keys(), List.of(new SortKey(PhysicalOperator.TIME, /* descending= */ true, /* nullsFirst= */ false)), 1, latest.intervalNanos())
-        .enforceProperties(input.placement(), input.order());
-case FilledWindows _, ResultChanges _ -> source.addPipeline(input.pipeline());
+            case LatestRows latest
+            when latest.time() == null ->
+                addRankFilter(
+                                source.addPipeline(input.pipeline()),
+                                latest.keys(),
+                                List.of(new SortKey(
+                                        PhysicalOperator.TIME, /* descending= */ true, /* nullsFirst= */ false)),
+                                1,
+                                latest.intervalNanos())
+                        .enforceProperties(input.placement(), input.order());
+            case FilledWindows _, ResultChanges _ -> source.addPipeline(input.pipeline());
             // The routing also returns the partial aggregates of split keys to their owners.
             case RunningGroups groups
             when !groups.revised() -> source.addExchange(new Exchange(input.placement(), input.order()));

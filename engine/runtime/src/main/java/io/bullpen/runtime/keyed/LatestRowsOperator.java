@@ -53,7 +53,7 @@ final class LatestRowsOperator extends WholeKeyOperator {
     private final RevisionOutput revisions;
     private final ByteWriter rowBytes = new ByteWriter();
     private final IntArrayList dueIds = new IntArrayList();
-private final IntArrayList expiredIds = new IntArrayList();
+    private final IntArrayList expiredIds = new IntArrayList();
     private final long[] addresses = new long[KEYS_PER_BATCH];
     private @Nullable RecordTable selected;
     private @Nullable PendingKeys pending;
@@ -100,17 +100,17 @@ private final IntArrayList expiredIds = new IntArrayList();
     }
 
     @Override
-void prepareStep(Step step) {
-    if (deadlines != null) {
-        deadlines.removeExpiredKeys(step.start().timeNanos());
-        getState().getStoredKeys().releaseKeys(expiredIds);
-        expiredIds.clear();
+    void prepareStep(Step step) {
+        if (deadlines != null) {
+            deadlines.removeExpiredKeys(step.start().timeNanos());
+            getState().getStoredKeys().releaseKeys(expiredIds);
+            expiredIds.clear();
+        }
+        markRejoinedKeys(step);
     }
-    markRejoinedKeys(step);
-}
 
-/** No step spans a change of a table, so only its first snapshot can have other versions than the one before. */
-private void markRejoinedKeys(Step step) {
+    /** No step spans a change of a table, so only its first snapshot can have other versions than the one before. */
+    private void markRejoinedKeys(Step step) {
         long snapshotNanos = getPending().findSnapshotNanos(step.start().timeNanos());
         if (getSelected().getRecordCount() == 0
                 || snapshotNanos > step.end().timeNanos()
@@ -163,7 +163,7 @@ private void markRejoinedKeys(Step step) {
             emitKey(dueIds.getInt(index));
             getPending().getRecords().removeRecord(dueIds.getInt(index));
         }
-        
+
         return finished;
     }
 
@@ -319,10 +319,10 @@ private void markRejoinedKeys(Step step) {
 
     private boolean tryRemoveRow(int keyId) {
         getSelected().removeRecord(keyId);
-if (!getPending().containsKey(keyId)) {
-    expiredIds.add(keyId);
-}
-return true;
+        if (!getPending().containsKey(keyId)) {
+            expiredIds.add(keyId);
+        }
+        return true;
     }
 
     private RecordTable getSelected() {

@@ -45,12 +45,12 @@ final class KeyIds {
     }
 
     void freeId(int id) {
-    usedIds.clear(id);
-    nextFreeId = Math.min(nextFreeId, id);
-    count--;
-}
+        usedIds.clear(id);
+        nextFreeId = Math.min(nextFreeId, id);
+        count--;
+    }
 
-/** Makes the next allocations return {@code ids}, which are already in use. */
+    /** Makes the next allocations return {@code ids}, which are already in use. */
     void assignIds(int[] ids) {
         for (int i = ids.length - 1; i >= 0; i--) {
             assignedIds.add(ids[i]);

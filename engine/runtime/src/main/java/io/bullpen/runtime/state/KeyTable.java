@@ -218,12 +218,12 @@ public final class KeyTable {
     }
 
     /** Removes the keys of the distinct {@code keyIds} from a paged table, in time that is proportional to their number. */
-void removePagedKeys(int[] keyIds) {
-    Objects.requireNonNull(pagedKeys).removeKeys(keyIds);
-    sweepCount++;
-}
+    void removePagedKeys(int[] keyIds) {
+        Objects.requireNonNull(pagedKeys).removeKeys(keyIds);
+        sweepCount++;
+    }
 
-/** Frees the heap of a stored table, whose records are alone in {@code space}. */
+    /** Frees the heap of a stored table, whose records are alone in {@code space}. */
     void pageKeys(StateSpace space) {
         if (pagedKeys == null) {
             writeNewKeys();

@@ -111,22 +111,22 @@ final class PagedKeys {
     }
 
     /** Removes the keys of the distinct {@code keyIds}. */
-void removeKeys(int[] keyIds) {
-    for (int start = 0; start < keyIds.length; start += HASHED_KEYS_PER_BATCH) {
-        int[] batch = Arrays.copyOfRange(keyIds, start, Math.min(start + HASHED_KEYS_PER_BATCH, keyIds.length));
-        int[] hashes = records.hashRecords(batch);
-        index.prefetchSlots(hashes, hashes.length);
-        for (int i = 0; i < batch.length; i++) {
-            index.removeId(hashes[i], batch[i]);
-            records.removeRecord(batch[i]);
-            ids.freeId(batch[i]);
+    void removeKeys(int[] keyIds) {
+        for (int start = 0; start < keyIds.length; start += HASHED_KEYS_PER_BATCH) {
+            int[] batch = Arrays.copyOfRange(keyIds, start, Math.min(start + HASHED_KEYS_PER_BATCH, keyIds.length));
+            int[] hashes = records.hashRecords(batch);
+            index.prefetchSlots(hashes, hashes.length);
+            for (int i = 0; i < batch.length; i++) {
+                index.removeId(hashes[i], batch[i]);
+                records.removeRecord(batch[i]);
+                ids.freeId(batch[i]);
+            }
+            space.releaseAddresses();
         }
-        space.releaseAddresses();
+        clearCache();
     }
-    clearCache();
-}
 
-/** Follows the removal of IDs. */
+    /** Follows the removal of IDs. */
     void removeUnusedKeys() {
         index.retainIds(ids::isUsed);
         clearCache();

@@ -1,10 +1,10 @@
 package io.bullpen.runtime.state;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.bullpen.data.SqlType;
 import io.bullpen.state.MemoryAccount;
 import io.bullpen.state.StateSpace;
 import io.bullpen.state.StateStore;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -118,18 +118,18 @@ public final class StoredKeys implements AutoCloseable {
     }
 
     /**
- * Notes that a user, which has yet to get rows of its step, no longer needs the distinct {@code keyIds}. If it is the only user of a
- * paged table, they are free at once: a sweep of that table would pause for seconds, and only after it had doubled.
- */
-public void releaseKeys(IntArrayList keyIds) {
-    if (!keyIds.isEmpty() && table.isPaged() && markers.size() == 1) {
-        useSpace(() -> table.removePagedKeys(keyIds.toIntArray()));
-        sweptKeyCount = Math.min(sweptKeyCount, table.countKeys());
-        sweptBytes = Math.min(sweptBytes, getRetainedBytes());
+     * Notes that a user, which has yet to get rows of its step, no longer needs the distinct {@code keyIds}. If it is the only user of a
+     * paged table, they are free at once: a sweep of that table would pause for seconds, and only after it had doubled.
+     */
+    public void releaseKeys(IntArrayList keyIds) {
+        if (!keyIds.isEmpty() && table.isPaged() && markers.size() == 1) {
+            useSpace(() -> table.removePagedKeys(keyIds.toIntArray()));
+            sweptKeyCount = Math.min(sweptKeyCount, table.countKeys());
+            sweptBytes = Math.min(sweptBytes, getRetainedBytes());
+        }
     }
-}
 
-/** Returns a table in which the same keys have the same IDs. */
+    /** Returns a table in which the same keys have the same IDs. */
     public StoredKeys copyKeys() {
         StateSpace copy = space.getStore().createSpace();
         KeyRecords copiedRecords = new KeyRecords(copy.openTable(TABLE_NAME));

@@ -30,15 +30,15 @@ import java.util.stream.Stream;
 public final class RankFilter implements RowFilter {
     private static final int MAX_RETAINED_SCORES = 1 << 16;
 
-/** If a batch of at least this many rows loses less than a quarter of them, {@link #BYPASSED_BATCH_COUNT} batches pass untested. */
-private static final int MIN_SAMPLED_ROW_COUNT = 256;
+    /** If a batch of at least this many rows loses less than a quarter of them, {@link #BYPASSED_BATCH_COUNT} batches pass untested. */
+    private static final int MIN_SAMPLED_ROW_COUNT = 256;
 
-private static final int BYPASSED_BATCH_COUNT = 31;
+    private static final int BYPASSED_BATCH_COUNT = 31;
 
     private final BatchScope scope;
     private final SortKey sortKey;
     private final int limit;
-private final boolean dropsOlderRows;
+    private final boolean dropsOlderRows;
     private final long paneNanos;
     private final Vector paneIndexes = new Vector(PhysicalOperator.TIME.type());
     private final BoundColumns partitionColumns;
@@ -50,14 +50,14 @@ private final boolean dropsOlderRows;
     private final Supplier<int[]> partitionBuffer;
     private int scoreCount;
     private long timeNanos;
-private int remainingBypassCount;
+    private int remainingBypassCount;
 
     public RankFilter(PhysicalOperator.RankFilter plan, BatchScope scope) {
         this.scope = scope;
         sortKey = plan.sortKey();
         limit = plan.limit();
-// Such a filter has no warm-up after which it would remove more.
-dropsOlderRows = sortKey.descending() && sortKey.expression().equals(PhysicalOperator.TIME);
+        // Such a filter has no warm-up after which it would remove more.
+        dropsOlderRows = sortKey.descending() && sortKey.expression().equals(PhysicalOperator.TIME);
         paneNanos = plan.paneNanos();
         List<Expression> keys = Stream.concat(Stream.of(PhysicalOperator.TIME), plan.keys().stream())
                 .toList();
@@ -72,10 +72,10 @@ dropsOlderRows = sortKey.descending() && sortKey.expression().equals(PhysicalOpe
     /** Adds the whole batch to the heaps before it keeps a row, so ascending scores pass only once per batch. */
     @Override
     public void filterRows(RowMask mask) {
-if (remainingBypassCount > 0) {
-    remainingBypassCount--;
-    return;
-}
+        if (remainingBypassCount > 0) {
+            remainingBypassCount--;
+            return;
+        }
         int[] partitionIds = findPartitions();
         Vector values = sortColumn.read();
         int[] rows = rowBuffer.get();
@@ -100,9 +100,9 @@ if (remainingBypassCount > 0) {
             }
         }
         if (dropsOlderRows && rowCount >= MIN_SAMPLED_ROW_COUNT && mask.countRows() > rowCount - rowCount / 4) {
-    remainingBypassCount = BYPASSED_BATCH_COUNT;
-}
-borrower.returnBuffers();
+            remainingBypassCount = BYPASSED_BATCH_COUNT;
+        }
+        borrower.returnBuffers();
     }
 
     private int[] findPartitions() {

@@ -90,14 +90,17 @@ class KeyTableTest {
                 BitSet liveIds = new BitSet();
                 expectedIds.values().forEach(liveIds::set);
                 table.retainIds(liveIds);
-}
-if (table.isPaged() && batch % 3 == 0) {
-    int[] removedIds = expectedIds.values().stream().mapToInt(id -> id).filter(id -> id % 4 == rowCount % 4).toArray();
-    expectedIds.values().removeIf(id -> id % 4 == rowCount % 4);
-    table.removePagedKeys(removedIds);
-    assertThat(table.countKeys()).isEqualTo(expectedIds.size());
-}
-if (random.nextInt(8) == 0) {
+            }
+            if (table.isPaged() && batch % 3 == 0) {
+                int[] removedIds = expectedIds.values().stream()
+                        .mapToInt(id -> id)
+                        .filter(id -> id % 4 == rowCount % 4)
+                        .toArray();
+                expectedIds.values().removeIf(id -> id % 4 == rowCount % 4);
+                table.removePagedKeys(removedIds);
+                assertThat(table.countKeys()).isEqualTo(expectedIds.size());
+            }
+            if (random.nextInt(8) == 0) {
                 table.pageKeys(space);
             } else if (random.nextInt(8) == 0) {
                 table.writeNewKeys();

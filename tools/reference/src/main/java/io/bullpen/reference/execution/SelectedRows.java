@@ -46,15 +46,15 @@ final class SelectedRows {
     private static final class Selection {
         final EventRow row;
         final List<@Nullable Object> key;
-final long number;
+        final long number;
         final long lastNanos;
         boolean replaced;
         List<KeyedInput.Entry> entries = List.of();
         List<EvaluationError> errors = List.of();
 
         Selection(EventRow row, List<@Nullable Object> key, long number, long lastNanos) {
-this.row = row;
-this.key = key;
+            this.row = row;
+            this.key = key;
             this.number = number;
             this.lastNanos = lastNanos;
         }
@@ -128,9 +128,9 @@ this.key = key;
             } else if (!tables.isEmpty()) {
                 joined.add(selection);
             } else if (selection.entries.isEmpty()) {
-    // Replacing it changes no group. This bounds the memory for a sample of the groups.
-    lastByKey.remove(selection.key, selection);
-}
+                // Replacing it changes no group. This bounds the memory for a sample of the groups.
+                lastByKey.remove(selection.key, selection);
+            }
         }
         changed.clear();
         previousNanos = timeNanos;

@@ -138,7 +138,7 @@ final class OrderedState implements RevisedState {
     public void addRows(GroupedRows batch, long[] weights) {
         Vector[] arguments = inputs.readVectors();
         Vector[] sortValues = sortColumns.readVectors();
-getMultisets().prefetchRoots(batch.groups(), batch.size());
+        getMultisets().prefetchRoots(batch.groups(), batch.size());
         for (int index = 0; index < batch.size(); index++) {
             int row = batch.rows()[index];
             if (!RevisedState.hasNull(arguments, row)) {

@@ -35,7 +35,7 @@ final class SortedMultisets {
 
     private final RecordTable roots;
     private final RecordTable nodes;
-private long[] rootAddresses = {};
+    private long[] rootAddresses = {};
 
     // The arguments of the current change.
     private long[] words = {};
@@ -53,13 +53,13 @@ private long[] rootAddresses = {};
     }
 
     /** Reads the roots of {@code count} keys as one batch, from the disk or into the CPU's cache. */
-void prefetchRoots(int[] keyIds, int count) {
-    rootAddresses = LongArrays.grow(rootAddresses, count, 0);
-    roots.readRecordsForUpdate(keyIds, count, rootAddresses);
-    Memory.prefetch(rootAddresses, count, 0);
-}
+    void prefetchRoots(int[] keyIds, int count) {
+        rootAddresses = LongArrays.grow(rootAddresses, count, 0);
+        roots.readRecordsForUpdate(keyIds, count, rootAddresses);
+        Memory.prefetch(rootAddresses, count, 0);
+    }
 
-/** Returns the number of values, with repetitions. */
+    /** Returns the number of values, with repetitions. */
     long countValues(int keyId) {
         return Memory.getLong(roots.readRecord(keyId) + SIZE_OFFSET);
     }
@@ -89,7 +89,7 @@ void prefetchRoots(int[] keyIds, int count) {
         long node = roots.readRecord(keyId);
         long remaining = rank;
         while (true) {
-int prefixBytes = getPrefixBytes(node);
+            int prefixBytes = getPrefixBytes(node);
             long entry = node + HEADER_BYTES;
             for (; remaining >= getCount(entry); entry += getEntryBytes(entry, prefixBytes)) {
                 remaining -= getCount(entry);
