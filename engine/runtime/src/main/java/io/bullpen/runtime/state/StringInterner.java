@@ -54,7 +54,7 @@ public final class StringInterner {
         }
         for (int start = 0; start < rowCount; start += PREFETCHED_ROW_COUNT) {
             int end = Math.min(start + PREFETCHED_ROW_COUNT, rowCount);
-            if (dictionary.size() >= MIN_PREFETCHED_SIZE && !strings.hasMarks() && source.isIndexed()) {
+            if (dictionary.size() >= MIN_PREFETCHED_SIZE && !strings.hasMarks()) {
                 prefetchUnknownStrings(source, words, start, end);
             }
             for (int row = start; row < end; row++) {

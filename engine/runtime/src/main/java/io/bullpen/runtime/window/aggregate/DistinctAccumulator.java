@@ -266,7 +266,7 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
         reserveBitmaps();
     }
 
-    /** The next call waits until new values have paid for it. */
+    /** Does nothing while most values are in use. The next call waits until new values have paid for it. */
     private void removeUnusedValues() {
         int[][] idsByGroup = IntStream.range(0, store.getPeakGroupCount())
                 .mapToObj(group -> listIds(group).toIntArray())
@@ -278,6 +278,16 @@ final class DistinctAccumulator extends ObjectAccumulator<IdSet> implements Valu
             if (counts != null) {
                 counts.keySet().forEach((IntConsumer) used::set);
             }
+        }
+        if (used.cardinality() > values.size() / 4 * 3) {
+            compactionSize = Math.max(
+                    2L * values.size(),
+                    MIN_COMPACTION_SIZE
+                            + (long) idsByGroup.length
+                            + Arrays.stream(idsByGroup)
+                                    .mapToLong(ids -> ids.length)
+                                    .sum());
+            return;
         }
         int[] usedIds = used.stream().toArray();
         values.retainKeys(usedIds, usedIds.length);
