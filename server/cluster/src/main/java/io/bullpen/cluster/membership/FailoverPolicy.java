@@ -10,6 +10,7 @@ import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.protocol.CopyStatus;
 import io.bullpen.dataflow.protocol.TaskId;
+import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.environment.Scheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -128,7 +129,10 @@ final class FailoverPolicy {
                 : Optional.empty();
     }
 
-    /** An owner can be late for a cause that its worker does not measure, such as its link to a broker. */
+    /**
+     * An owner can wait for a fetch that its replica has had, which no speed shows. Any other step that is late may be so because of its
+     * rows or its senders.
+     */
     private Optional<Cause> findTrailing(
             Catalog catalog, DataflowEntry dataflow, Generation active, TaskCopy owner, ClusterStatus status) {
         long ageMillis = findStepAgeMillis(dataflow, owner).orElse(0L);
@@ -137,6 +141,9 @@ final class FailoverPolicy {
                 && findStepAgeMillis(dataflow, replica.toCopy()).orElse(ageMillis) + MAX_TRAILING_MILLIS < ageMillis;
         LinkBackoff backoff = backoffsByTask.computeIfAbsent(owner.task(), _ -> new LinkBackoff(clock));
         if (!backoff.pollSlowness(ageMillis > MAX_TRAILING_MILLIS
+                && status.listTasks(dataflow).stream()
+                        .anyMatch(task -> task.taskIndex() == owner.task()
+                                && task.metrics().getOrDefault(TaskMetric.FETCH_WAIT_MILLIS, 0L) > MAX_TRAILING_MILLIS)
                 && !StandbyPolicy.hasBacklog(dataflow, status)
                 && replicas.streamCandidates(catalog, dataflow, active, owner.task(), status)
                         .anyMatch(isAhead))) {

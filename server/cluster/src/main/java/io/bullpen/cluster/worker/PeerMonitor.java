@@ -1,11 +1,16 @@
 package io.bullpen.cluster.worker;
 
+import io.bullpen.catalog.Catalog;
+import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.cluster.protocol.RoundTrips;
+import io.bullpen.dataflow.protocol.TaskId;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -22,7 +27,13 @@ final class PeerMonitor {
     private final NodeEnvironment environment;
     private final Map<String, Peer> peersByAddress = new TreeMap<>();
 
+    /** The peers by their tasks, for the transport's threads. */
+    private volatile Map<TaskId, Peer> peersByTask = Map.of();
+
     private final class Peer {
+        /** A heartbeat can wait behind rows on the same link, which then show that the link works. */
+        volatile long taskMessageMillis = Long.MIN_VALUE;
+
         final RoundTrips roundTrips = new RoundTrips();
         long heardMillis = getElapsedMillis();
 
@@ -44,6 +55,27 @@ final class PeerMonitor {
                 .collect(Collectors.toSet());
         peersByAddress.keySet().retainAll(addresses);
         addresses.forEach(address -> peersByAddress.putIfAbsent(address, new Peer()));
+    }
+
+    /** Follows {@link #watchCopies}. */
+    void watchTasks(Catalog catalog) {
+        Map<TaskId, Peer> peers = new HashMap<>();
+        for (DataflowEntry dataflow : catalog.dataflows().values()) {
+            dataflow.listRunningGenerations().stream()
+                    .flatMap(generation -> generation.listTaskCopies().stream())
+                    .forEach(copy -> Optional.ofNullable(
+                                    peersByAddress.get(copy.slot().address()))
+                            .ifPresent(peer -> peers.put(TaskId.of(dataflow.id(), copy), peer)));
+        }
+        peersByTask = peers;
+    }
+
+    /** Any thread may call it. */
+    void onTaskMessage(TaskId sender) {
+        Peer peer = peersByTask.get(sender);
+        if (peer != null) {
+            peer.taskMessageMillis = getElapsedMillis();
+        }
     }
 
     void sendHeartbeats() {
@@ -74,10 +106,11 @@ final class PeerMonitor {
                 .orElse(0);
     }
 
-    /** Returns true if three heartbeats in a row are missing from one peer. */
+    /** Returns true if nothing has arrived from one peer in the time of three heartbeats. */
     boolean hasSilentPeer(int intervalMillis) {
         return peersByAddress.values().stream()
-                .anyMatch(peer -> getElapsedMillis() - peer.heardMillis > 3L * intervalMillis);
+                .anyMatch(peer ->
+                        getElapsedMillis() - Math.max(peer.heardMillis, peer.taskMessageMillis) > 3L * intervalMillis);
     }
 
     private long getElapsedMillis() {

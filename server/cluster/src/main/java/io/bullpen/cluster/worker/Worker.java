@@ -269,6 +269,7 @@ public final class Worker implements AutoCloseable {
                 .toList();
         catalogLog.setFrequentFetches(!copies.isEmpty());
         peers.watchCopies(copies);
+        peers.watchTasks(catalog);
     }
 
     private void checkDrained() {
@@ -281,6 +282,7 @@ public final class Worker implements AutoCloseable {
         if (message
                 instanceof
                 NodeMessage.TaskEnvelope(TaskId receiver, long incarnation, TaskId sender, TaskMessage content)) {
+            peers.onTaskMessage(sender);
             // Only a first progress report can precede its receiver, and the sequencer asks for those again.
             Task task = tasks.get(receiver);
             if (task != null && incarnation == identity.incarnation()) {
