@@ -285,6 +285,15 @@ public record Generation(
         return promoteReplicas(Replication.Replica::promoted, recovery);
     }
 
+    /** Returns this generation as a standby that begins at {@code start}, which ends step {@code startStep}. */
+    public Generation viewFromFollower(Checkpoint start, long startStep) {
+        var resumption = new Resumption(
+                startStep, List.of(new Resumption.StepEnd(start.position(), /* cut= */ true)), startStep, List.of());
+        Recovery begin = new Recovery(number, start, recovery.outputs(), Map.of(), Map.of(), RowCounts.ZERO)
+                .withResumption(resumption);
+        return new Generation(number, false, tasks, begin, List.of(), lastNumber, writers, placement, replication);
+    }
+
     public Generation withRecovery(Recovery start) {
         return new Generation(number, active, tasks, start, standbys, lastNumber, writers, placement, replication);
     }

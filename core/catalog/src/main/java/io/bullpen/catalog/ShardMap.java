@@ -3,9 +3,7 @@ package io.bullpen.catalog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Which task computes each shard of a generation. A shard is one of {@link #getShardCount} equal ranges of key groups, with
@@ -15,10 +13,8 @@ public final class ShardMap {
     private final int[] tasksByShard;
     private final List<List<Integer>> shardsByTask = new ArrayList<>();
 
-    private final Map<Integer, List<Integer>> replicasByShard;
-
     ShardMap(List<Generation.TaskSlot> tasks, ShardPlacement placement) {
-        replicasByShard = placement.replicas();
+
         tasksByShard = !placement.owners().isEmpty()
                 ? placement.owners().stream().mapToInt(Integer::intValue).toArray()
                 : IntStream.range(0, tasks.size())
@@ -42,25 +38,6 @@ public final class ShardMap {
     /** Returns the owner of {@code shard}. */
     public int getTask(int shard) {
         return tasksByShard[shard];
-    }
-
-    /** Returns the tasks that compute {@code shard} without owning it. */
-    public List<Integer> listReplicaTasks(int shard) {
-        return replicasByShard.getOrDefault(shard, List.of());
-    }
-
-    /** Returns the owner of {@code shard}, and then its {@link #listReplicaTasks}. */
-    public List<Integer> listCopyTasks(int shard) {
-        return Stream.concat(Stream.of(getTask(shard)), listReplicaTasks(shard).stream())
-                .toList();
-    }
-
-    /** Returns the shards that {@code task} computes without owning them, in ascending order. */
-    public List<Integer> listReplicaShards(int task) {
-        return replicasByShard.keySet().stream()
-                .filter(shard -> listReplicaTasks(shard).contains(task))
-                .sorted()
-                .toList();
     }
 
     /** Returns the shards that {@code task} owns, in ascending order. */

@@ -26,6 +26,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -55,7 +56,9 @@ public final class CheckpointStore {
     private final UploadQueue uploadQueue;
     private final Executor fetchExecutor;
     private final PageStore pages;
-    private final LogWriter writer;
+    /** Is null in a follower, which writes nothing. */
+    private final @Nullable LogWriter writer;
+
     private final CheckpointWriter files;
     private final PageUploader pageUploader;
 
@@ -77,7 +80,8 @@ public final class CheckpointStore {
             List<SourcePoint> replayPoints,
             Map<Integer, ReadPosition> readPositions) {}
 
-    public CheckpointStore(ShardAssignment task, TaskHost host, Scope scope, PageStore pages, LogWriter writer) {
+    public CheckpointStore(
+            ShardAssignment task, TaskHost host, Scope scope, PageStore pages, @Nullable LogWriter writer) {
         this.task = task;
         this.scope = scope;
         this.pages = pages;
@@ -195,8 +199,9 @@ public final class CheckpointStore {
     CompletableFuture<?> commitCheckpoint(Checkpoint checkpoint) {
         PositionLog.Progress progress =
                 new PositionLog.CheckpointProgress(task.getGeneration().number(), checkpoint);
-        return writer.commit(List.of(
-                PositionLog.encodeProgress(storage.namespace(), task.id().dataflowId(), progress)));
+        return Objects.requireNonNull(writer)
+                .commit(List.of(PositionLog.encodeProgress(
+                        storage.namespace(), task.id().dataflowId(), progress)));
     }
 
     private static CheckpointPart.TaskFiles describeFiles(Checkpoint.StateFile file, PageUploader.Upload upload) {
@@ -275,7 +280,8 @@ public final class CheckpointStore {
                 state.replayPoints(),
                 state.readPositions(),
                 copiedStates);
-        return writer.commit(List.of(PositionLog.encodeProgress(storage.namespace(), state.queryId(), part)));
+        return Objects.requireNonNull(writer)
+                .commit(List.of(PositionLog.encodeProgress(storage.namespace(), state.queryId(), part)));
     }
 
     private <T> CompletableFuture<T> runWithReader(

@@ -15,6 +15,8 @@ public record TaskLocation(int taskIndex, int taskCount, IntPredicate localTasks
     }
 
     public int countLocalTasks() {
-        return (int) IntStream.range(0, taskCount).filter(localTasks).count();
+        return (int) IntStream.range(0, taskCount)
+                .filter(localTasks.or(task -> task == taskIndex))
+                .count();
     }
 }

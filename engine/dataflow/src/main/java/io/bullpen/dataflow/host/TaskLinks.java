@@ -12,6 +12,7 @@ import io.bullpen.dataflow.protocol.TaskMetric;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +32,7 @@ public final class TaskLinks {
     /** The copies of each task, beginning with its owner or the replica that is replacing that. */
     private volatile List<List<TaskCopy>> copiesByTask;
 
+    private volatile Set<Integer> exportedShards = Set.of();
     private final LongAdder sentMessageCount = new LongAdder();
     private final LongAdder sentByteCount = new LongAdder();
 
@@ -107,6 +109,11 @@ public final class TaskLinks {
         return grid;
     }
 
+    /** Makes all messages to {@code exported} fit for another process, even within this task. */
+    public void setExportedShards(Set<Integer> exported) {
+        exportedShards = exported;
+    }
+
     public ShardMap getShardMap() {
         return shards;
     }
@@ -114,7 +121,9 @@ public final class TaskLinks {
     /** Returns true if a message to {@code shard} stays in the process: its task, and the one that relays it, run on this worker. */
     public boolean isLocalShard(int shard) {
         int task = shards.getTask(shard);
-        return runsOnThisWorker(task) && runsOnThisWorker(grid.findRelay(id.index(), grid.getColumn(task)));
+        return !exportedShards.contains(shard)
+                && runsOnThisWorker(task)
+                && runsOnThisWorker(grid.findRelay(id.index(), grid.getColumn(task)));
     }
 
     /** A replica of task 0 has none until it replaces the sequencer. */

@@ -5,14 +5,19 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What a stopped task offers to the next generation.
+ * What a stopped task or follower offers to the next generation.
  *
- * @param generation that of the task's ID
+ * @param copyNumber that of the task, or of the {@link ShardMove} of a follower
  * @param committed a position up to which all tasks have committed their output
  * @param shards those that can be resumed on the task's worker
  */
 public record SuspensionReport(
-        int dataflowId, int generation, StepJournal journal, Position committed, List<SuspendedShard> shards) {
+        int dataflowId,
+        int generation,
+        int copyNumber,
+        StepJournal journal,
+        Position committed,
+        List<SuspendedShard> shards) {
 
     /**
      * A shard that has run every stage up to {@code consumedStep}, and has the output of each stage that it ran after {@code loggedStep}.

@@ -75,6 +75,21 @@ public sealed interface TaskMessage {
             Position lastCheckpoint,
             Position committed)
             implements TaskMessage {
+        /** Returns the same step for a shard that writes no state. */
+        public StepStart withoutCheckpoint() {
+            return new StepStart(
+                    step,
+                    end,
+                    catalogVersion,
+                    /* checkpoint= */ false,
+                    planChange,
+                    /* tableChange= */ isCut(),
+                    backlogged,
+                    nextRowBudget,
+                    lastCheckpoint,
+                    committed);
+        }
+
         /** Returns true if no partial aggregate remains in a shard after the step. */
         public boolean isCut() {
             return checkpoint || planChange || tableChange;

@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 public final class ShardSink implements ReaderSink {
     private final Executor shardThread;
     private final Executor taskThread;
-    private final TaskSink target;
+    private final ReaderSink target;
     private final BooleanSupplier isTargetFull;
     private final Runnable flushListener;
 
@@ -26,7 +26,7 @@ public final class ShardSink implements ReaderSink {
     public ShardSink(
             Executor shardThread,
             Executor taskThread,
-            TaskSink target,
+            ReaderSink target,
             BooleanSupplier isTargetFull,
             Runnable flushListener) {
         this.flushListener = flushListener;

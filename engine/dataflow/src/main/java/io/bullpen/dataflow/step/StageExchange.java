@@ -24,7 +24,7 @@ import java.util.function.ObjIntConsumer;
  * it, gives each of them its input for the next stage, and passes each query's results to the sink after its last stage. It runs on the
  * task's protocol thread.
  */
-public final class StageExchange {
+public final class StageExchange extends StageOutputs {
     private final ShardMap shardMap;
     private final int localShardCount;
     private final Scope scope;
@@ -123,6 +123,7 @@ public final class StageExchange {
         committed = position;
     }
 
+    @Override
     public StepHistory getHistory() {
         return history;
     }
@@ -153,7 +154,7 @@ public final class StageExchange {
         return finishedStepBytes;
     }
 
-    /** Takes what a shard has produced in a stage, on the thread of that shard. */
+    @Override
     void addOutput(long stepNumber, int stage, boolean lastStage, OutgoingMessages output) {
         scope.execute(() -> {
             OpenStep step = getStep(stepNumber);

@@ -54,7 +54,7 @@ public final class StepRunner {
     private final CheckpointStore store;
     private final GraphSwitcher graphs;
     private final OutputRouter outputRouter;
-    private final StageExchange exchange;
+    private final StageOutputs exchange;
     private final Runnable progressListener;
     private final Resumption resumption;
     private final StageLog log;
@@ -88,7 +88,7 @@ public final class StepRunner {
             SourceReaders readers,
             GraphSwitcher graphs,
             OutputRouter outputRouter,
-            StageExchange exchange,
+            StageOutputs exchange,
             CheckpointStore store,
             Resumption resumption,
             @Nullable SuspendedGraph resumed,
@@ -112,6 +112,7 @@ public final class StepRunner {
     public void restoreCheckpoint(Checkpoint checkpoint, List<StoredState> filesByTask) {
         announcedEnd = resumption.getStart();
         finishedStep = resumption.startStep();
+        released = announcedEnd;
         finishedReplayPoints = links.isRoot() ? checkpoint.replayPoints() : List.of();
         graphs.addState(filesByTask);
         if (resumed != null) {

@@ -16,6 +16,7 @@ import io.bullpen.dataflow.protocol.Announcement;
 import io.bullpen.dataflow.protocol.CopyStatus;
 import io.bullpen.dataflow.protocol.QueryDiagnostics;
 import io.bullpen.dataflow.protocol.QueryStop;
+import io.bullpen.dataflow.protocol.ShardMove;
 import io.bullpen.dataflow.protocol.StepTiming;
 import io.bullpen.dataflow.protocol.TaskAssignment;
 import io.bullpen.dataflow.protocol.TaskCounters;
@@ -75,6 +76,7 @@ final class RunningTask {
     private final SortedMap<Integer, ReadProgress> readProgressByShard = new TreeMap<>();
     private final SequencerHost sequencerHost;
     private final StepRecorder recorder;
+    private final ShardExporter exporter;
     private final ProgressReporter reporter;
     private final QueryStopper stopper;
     private final PerformanceMeter meter;
@@ -157,11 +159,16 @@ final class RunningTask {
                 exchange,
                 timer,
                 this::onReadProgress);
+        exporter = new ShardExporter(
+                task.id(), host, links, taskShards.getResources().stoppedQueries());
         for (ShardActor actor : actors) {
             shards.put(actor.getIndex(), actor);
             exchange.addShard(
                     actor.getIndex(),
-                    (step, inputs) -> actor.execute(shard -> shard.onStageInput(step, inputs)),
+                    (step, inputs) -> {
+                        exporter.onInput(actor.getIndex(), step, inputs);
+                        actor.execute(shard -> shard.onStageInput(step, inputs));
+                    },
                     actor.getPages());
         }
         sequencerHost = new SequencerHost(
@@ -263,6 +270,10 @@ final class RunningTask {
 
     void isolateQuery(int queryId, String cause) {
         stopper.isolateQueries(List.of(queryId), cause);
+    }
+
+    void exportShards(@Nullable ShardMove move) {
+        exporter.setMove(move);
     }
 
     void requestCheckpoint() {
@@ -478,6 +489,7 @@ final class RunningTask {
             stopper.onStepStart(start);
             counters.recordMaximum(TaskMetric.MAX_PENDING_STEPS, exchange.countOpenSteps());
             recorder.onStepStart(start);
+            exporter.onStepStart(start);
             long checkpointStep = recorder.getFirstStep();
             executeInShards(shard -> shard.onStepStart(start, outputCommitted, checkpointStep));
         }
@@ -509,6 +521,10 @@ final class RunningTask {
     }
 
     private void onProgress() {
+        if (exporter.isSwitchImminent()) {
+            output.expediteCommit();
+            output.flush();
+        }
         stopper.onProgress(exchange.getFinishedStep(), counters.getValue(TaskMetric.COMPUTED_ROWS));
         reportStops();
         updateCredit();

@@ -165,6 +165,10 @@ final class Shard {
         return readers.sampleStatus();
     }
 
+    List<TaskStatus.PartitionStatus> listPartitions() {
+        return readers.sampleStatus();
+    }
+
     void tryFetch() {
         readers.tryFetch();
     }

@@ -88,6 +88,11 @@ final class ShardActor {
         return index;
     }
 
+    /** Returns a store that the caller closes. */
+    PageStore openInputPages() {
+        return pages.openChild();
+    }
+
     /** Returns a store whose pages are freed with the generation. */
     PageStore getPages() {
         return getAttachment().receivedPages();
@@ -97,7 +102,7 @@ final class ShardActor {
      * Enters a generation, whose predecessors are fenced. The shard's first failure fails {@code taskScope}. The future completes
      * when the shard has its state, which it reads from the checkpoint unless it has been suspended.
      */
-    CompletableFuture<Void> attachToTask(ShardAssignment assignment, Scope taskScope, LogWriter stateWriter) {
+    CompletableFuture<Void> attachToTask(ShardAssignment assignment, Scope taskScope, @Nullable LogWriter stateWriter) {
         workQueue.replaceParent(host.getWorkQueue(assignment.id()));
         taskScope.whenDone(failure, taskScope::fail);
         // A writer that is fenced, or a source that cannot be read, leaves the operators intact.

@@ -8,8 +8,8 @@ import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.protocol.CopyStatus;
 import io.bullpen.dataflow.protocol.ShardAssignment;
+import io.bullpen.dataflow.protocol.ShardMove;
 import io.bullpen.dataflow.protocol.StepTiming;
-import io.bullpen.dataflow.protocol.SuspensionReport;
 import io.bullpen.dataflow.protocol.TaskAssignment;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
@@ -20,7 +20,6 @@ import io.bullpen.dataflow.step.StepFeed;
 import io.bullpen.dataflow.step.TaskInbox;
 import io.bullpen.environment.Futures;
 import io.bullpen.environment.Scheduler;
-import io.bullpen.environment.Scope;
 import io.bullpen.environment.log.LogWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,14 +35,11 @@ import org.jspecify.annotations.Nullable;
  * One worker's share of one generation of a dataflow. Any thread may call its methods, which only queue or forward work. A task
  * never recovers by itself: its first failure stops it, and the coordinator starts another generation, which may resume its shards.
  */
-public final class Task {
+public final class Task extends ShardHolder {
     private static final int STATUS_INTERVAL_MILLIS = 200;
 
     private final TaskHost host;
-    private final Scheduler thread;
-    private final Scope scope;
-    private final TaskShards shards;
-    private final CompletableFuture<SuspensionReport> suspension = new CompletableFuture<>();
+
     private final TaskInbox inbox;
     /** Events that arrived while the task was starting. */
     private final List<Consumer<RunningTask>> deferredEvents = new ArrayList<>();
@@ -56,20 +52,16 @@ public final class Task {
 
     private volatile @Nullable RunningTask running;
     private volatile @Nullable TaskStatus status;
-    private volatile boolean released;
 
-    /** {@code thread} runs only the protocol, and may be shared with other tasks. The task takes the shards that it resumes from {@code predecessor}. */
-    public Task(TaskId id, DataflowEntry dataflow, TaskHost host, Scheduler thread, @Nullable Task predecessor) {
-        scope = new Scope(thread, failure -> host.reportFailure(id, failure));
+    /** {@code thread} runs only the protocol, and may be shared with other tasks. The task takes the shards that it resumes from {@code predecessors}. */
+    public Task(TaskId id, DataflowEntry dataflow, TaskHost host, Scheduler thread, List<ShardHolder> predecessors) {
+        super(
+                thread,
+                TaskShards.ofTask(new TaskAssignment(id, dataflow), predecessors),
+                failure -> host.reportFailure(id, failure));
         assignment = new TaskAssignment(id, dataflow);
         this.host = host;
-        this.thread = thread;
-        shards = new TaskShards(assignment, predecessor == null ? null : predecessor.shards);
-        scope.addCloseAction(() -> {
-            if (!released) {
-                var _ = shards.suspendShards().thenAccept(suspension::complete);
-            }
-        });
+
         inbox = new TaskInbox(assignment, host, scope);
         joining = inbox.getLinks().startedAsReplica();
     }
@@ -119,23 +111,9 @@ public final class Task {
         });
     }
 
-    /** Stops the task, and keeps its shards for a successor. */
-    public void suspend() {
-        scope.execute(scope::close);
-    }
-
-    /** Returns what the task offers to a successor, once it has been suspended or has failed. */
-    public CompletableFuture<SuspensionReport> getSuspension() {
-        return suspension;
-    }
-
-    /** Stops the task, and frees the shards that no successor has taken. */
-    public void stop() {
-        released = true;
-        thread.execute(() -> {
-            scope.close();
-            shards.closeShards();
-        });
+    /** Forwards the input of the shards that {@code move} takes from this task, or stops that if it is null. */
+    public void exportShards(@Nullable ShardMove move) {
+        postEvent(task -> task.exportShards(move));
     }
 
     public void deliverMessage(TaskId sender, TaskMessage message) {
@@ -213,11 +191,6 @@ public final class Task {
     /** Passes the counters of a query's operators, for each shard by node ID, to {@code receiver}. */
     public void profileQuery(int queryId, Consumer<List<Map<String, OperatorProfile>>> receiver) {
         postEvent(task -> scope.whenDone(task.profileQuery(queryId), receiver));
-    }
-
-    /** Returns true once {@link #stop} has been called. */
-    public boolean isReleased() {
-        return released;
     }
 
     /** Returns the steps that this task has committed last. */

@@ -4,8 +4,8 @@ import io.bullpen.dataflow.checkpoint.CheckpointTimer;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.host.TaskLinks;
 import io.bullpen.dataflow.protocol.TaskCounters;
-import io.bullpen.dataflow.sink.TaskSink;
-import io.bullpen.dataflow.step.StageExchange;
+import io.bullpen.dataflow.sink.ReaderSink;
+import io.bullpen.dataflow.step.StageOutputs;
 import io.bullpen.environment.Scope;
 import java.util.function.BooleanSupplier;
 import java.util.function.ObjIntConsumer;
@@ -14,7 +14,7 @@ import java.util.function.ObjIntConsumer;
  * What the shards of one task share.
  *
  * @param scope the task's protocol thread, on which {@code output} and the listeners are called
- * @param isOutputFull is {@link TaskSink#isFull} for any thread
+ * @param isOutputFull is {@link ReaderSink#isFull} for any thread
  * @param outputListener runs when a shard has added to {@code output}
  * @param timer is used only by shard 0
  * @param progressListener takes the progress and the index of a shard
@@ -24,10 +24,10 @@ record TaskParts(
         Scope scope,
         TaskLinks links,
         TaskCounters counters,
-        TaskSink output,
+        ReaderSink output,
         BooleanSupplier isOutputFull,
         Runnable outputListener,
-        StageExchange exchange,
+        StageOutputs exchange,
 
         CheckpointTimer timer,
 

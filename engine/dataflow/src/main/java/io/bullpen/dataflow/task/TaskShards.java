@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.task;
 
+import io.bullpen.catalog.Generation;
 import io.bullpen.data.Position;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.protocol.ShardAssignment;
@@ -12,28 +13,56 @@ import io.bullpen.environment.Scheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import org.jspecify.annotations.Nullable;
 
 /** The shards of one task, with what they share. They outlast the task until its successor has taken those that it resumes. */
 final class TaskShards {
     private final TaskAssignment task;
-    private final StepRecorder recorder;
+
     private final GraphResources resources;
     private final Map<Integer, ShardActor> actors = new ConcurrentSkipListMap<>();
 
-    /** Takes the shards that the generation resumes from {@code predecessor}, which has been suspended. */
-    TaskShards(TaskAssignment task, @Nullable TaskShards predecessor) {
+    private StepRecorder recorder;
+
+    private TaskShards(TaskAssignment task, GraphResources resources) {
         this.task = task;
+        this.resources = resources;
         recorder = new StepRecorder(task.getGeneration().recovery());
-        for (ShardAssignment shard : task.listShards()) {
-            if (predecessor != null && task.getResumption().resumesShard(shard.shard())) {
-                Optional.ofNullable(predecessor.actors.remove(shard.shard()))
-                        .ifPresent(actor -> actors.put(shard.shard(), actor));
+    }
+
+    /** Takes the shards that the generation resumes from {@code predecessors}, which have been suspended. */
+    static TaskShards ofTask(TaskAssignment task, List<ShardHolder> predecessors) {
+        Map<Integer, ShardActor> taken = new TreeMap<>();
+        GraphResources resources = new GraphResources();
+        for (ShardHolder predecessor : predecessors) {
+            for (ShardAssignment shard : task.listShards()) {
+                ShardActor actor = task.getResumption().resumesShard(shard.shard())
+                        ? predecessor.shards.actors.remove(shard.shard())
+                        : null;
+                if (actor != null) {
+                    taken.put(shard.shard(), actor);
+                    resources = predecessor.shards.resources;
+                }
             }
         }
-        resources = predecessor == null || actors.isEmpty() ? new GraphResources() : predecessor.resources;
+        var shards = new TaskShards(task, resources);
+        shards.actors.putAll(taken);
+        return shards;
+    }
+
+    static TaskShards ofFollower(TaskAssignment task, GraphResources resources) {
+        return new TaskShards(task, resources);
+    }
+
+    int getGenerationNumber() {
+        return task.getGeneration().number();
+    }
+
+    /** Follows the choice of the checkpoint from which a follower starts. */
+    void startRecording(Generation.Recovery recovery) {
+        recorder = new StepRecorder(recovery);
     }
 
     StepRecorder getRecorder() {
@@ -54,6 +83,10 @@ final class TaskShards {
             throw new IllegalStateException(
                     "%s cannot resume shard %d, which this worker has released".formatted(task.id(), shard.shard()));
         }
+        return addActor(shard, host, timer);
+    }
+
+    ShardActor addActor(ShardAssignment shard, TaskHost host, Scheduler timer) {
         return actors.computeIfAbsent(shard.shard(), _ -> new ShardActor(shard, host, timer, resources));
     }
 
@@ -68,6 +101,7 @@ final class TaskShards {
         return Futures.collectAll(listActors().stream().map(this::suspendShard).toList())
                 .thenApply(shards -> new SuspensionReport(
                         task.id().dataflowId(),
+                        getGenerationNumber(),
                         task.id().generation(),
                         journal,
                         committed,

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * @param pauseMillis the part of that time in which the control thread of this coordinator did not run
  * @param failuresByDataflow the cause for each dataflow whose generations fail repeatedly
  * @param epochMillis the leader's clock when it took this view
+ * @param moves by dataflow ID
  */
 public record ClusterStatus(
         List<WorkerStatus> workers,
@@ -33,11 +34,12 @@ public record ClusterStatus(
         long pauseMillis,
         Map<Integer, String> failuresByDataflow,
         long epochMillis,
-        Map<Integer, QueryFigures> figuresByQuery) {
+        Map<Integer, QueryFigures> figuresByQuery,
+        Map<Integer, MoveProgress> moves) {
     private static final int LOG_OUTAGE_MILLIS = 3000;
 
     public ClusterStatus(List<WorkerStatus> workers) {
-        this(workers, Map.of(), 0, 0, Map.of(), 0, Map.of());
+        this(workers, Map.of(), 0, 0, Map.of(), 0, Map.of(), Map.of());
     }
 
     /** Returns counts whose sum is what {@code dataflow} has committed, if {@code tasks} are all of its tasks. */
@@ -70,12 +72,36 @@ public record ClusterStatus(
                 includedPauseMillis,
                 failuresByDataflow,
                 epochMillis,
-                figuresByQuery);
+                figuresByQuery,
+                moves);
     }
 
     public ClusterStatus withFailures(Map<Integer, String> failures) {
         return new ClusterStatus(
-                workers, lastCompleteCounts, logSilenceMillis, pauseMillis, failures, epochMillis, figuresByQuery);
+                workers,
+                lastCompleteCounts,
+                logSilenceMillis,
+                pauseMillis,
+                failures,
+                epochMillis,
+                figuresByQuery,
+                moves);
+    }
+
+    public MoveProgress getMove(int dataflowId) {
+        return moves.getOrDefault(dataflowId, MoveProgress.NONE);
+    }
+
+    public ClusterStatus withMoves(Map<Integer, MoveProgress> newMoves) {
+        return new ClusterStatus(
+                workers,
+                lastCompleteCounts,
+                logSilenceMillis,
+                pauseMillis,
+                failuresByDataflow,
+                epochMillis,
+                figuresByQuery,
+                newMoves);
     }
 
     public ClusterStatus withFigures(long nowEpochMillis, Map<Integer, QueryFigures> figures) {
@@ -86,7 +112,8 @@ public record ClusterStatus(
                 pauseMillis,
                 failuresByDataflow,
                 nowEpochMillis,
-                figures);
+                figures,
+                moves);
     }
 
     /** Takes the counts of a recovering dataflow from {@code previous}, so that its totals do not fall meanwhile. */
@@ -99,7 +126,7 @@ public record ClusterStatus(
                                 ? listRowCounts(dataflow, listTasks(dataflow))
                                 : previous.lastCompleteCounts.getOrDefault(id, List.of())));
         return new ClusterStatus(
-                workers, counts, logSilenceMillis, pauseMillis, failuresByDataflow, epochMillis, figuresByQuery);
+                workers, counts, logSilenceMillis, pauseMillis, failuresByDataflow, epochMillis, figuresByQuery, moves);
     }
 
     /** Returns the reports of the tasks of the latest generation of {@code dataflow}. */
@@ -207,11 +234,12 @@ public record ClusterStatus(
     }
 
     /**
-     * Returns a complete checkpoint that all standbys have passed too. Neither they nor a recovery need the parts of the
+     * Returns a complete checkpoint that all standbys and followers have passed too. Neither they nor a recovery need the parts of the
      * catalog below it. A transaction that removes such parts must take {@code dataflow} from the catalog that it follows.
      */
     public ReplayMark findCheckpoint(DataflowEntry dataflow) {
-        ReplayMark latest = findLatestCheckpoint(dataflow);
+        Checkpoint moveStart = getMove(dataflow.id()).start();
+        ReplayMark latest = moveStart == null ? findLatestCheckpoint(dataflow) : toMark(dataflow, moveStart);
         return dataflow.listCopies().stream()
                 .filter(copy -> !copy.active()
                         && findStandbyStatus(dataflow, copy).computed().timeNanos() < latest.timeNanos())

@@ -111,7 +111,8 @@ final class Leader {
             ClusterStatus sampled = membership
                     .sampleStatus(writer.getCatalog().failedWorkers())
                     .withCompleteCounts(writer.getCatalog(), status)
-                    .withFailures(generations.describeFailures());
+                    .withFailures(generations.describeFailures())
+                    .withMoves(generations.describeMoves());
             status = sampled.withFigures(
                     term.getEpochMillis(), meter.updateFigures(writer.getCatalog(), sampled, term.getElapsedMillis()));
         });
@@ -159,6 +160,8 @@ final class Leader {
                             environment.sendMessage(heartbeat.worker().address(), refusal));
         } else if (message instanceof NodeMessage.Suspension suspension) {
             generations.onSuspension(suspension);
+        } else if (message instanceof NodeMessage.MoveStatus move) {
+            generations.onMoveStatus(move);
         } else if (message instanceof NodeMessage.ProbeReply reply) {
             prober.onProbeReply(reply);
             clocks.onReply(reply);

@@ -70,8 +70,11 @@ final class FailureDetector {
         unreachable = true;
     }
 
-    /** Records that a peer cannot reach the worker. */
+    /** Records that a peer cannot reach the worker. If the leader's link has failed too, the process has most likely exited. */
     void requireConfirmation() {
+        if (unreachable && !timeouts.isCongested()) {
+            deadlineMillis = Math.min(deadlineMillis, clock.getElapsedMillis() - 1);
+        }
         deadlineMillis = Math.min(deadlineMillis, clock.getElapsedMillis() + timeouts.computeConfirmationMillis());
     }
 

@@ -5,6 +5,7 @@ import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.QueryGroup;
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.control.MoveProgress;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.environment.Scope;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +76,17 @@ public final class GenerationManager {
         if (dataflow != null) {
             dataflow.onSuspension(suspension);
         }
+    }
+
+    public void onMoveStatus(NodeMessage.MoveStatus status) {
+        Optional.ofNullable(dataflows.get(status.dataflowId())).ifPresent(dataflow -> dataflow.onMoveStatus(status));
+    }
+
+    /** Returns the progress of each dataflow's move, by its ID. */
+    public Map<Integer, MoveProgress> describeMoves() {
+        Map<Integer, MoveProgress> moves = new TreeMap<>();
+        dataflows.forEach((id, dataflow) -> moves.put(id, dataflow.describeMove()));
+        return moves;
     }
 
     public void deferNewDataflows(QueryGroup group, CompletableFuture<?> creation) {

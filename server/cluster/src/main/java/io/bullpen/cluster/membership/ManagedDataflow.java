@@ -9,6 +9,7 @@ import io.bullpen.catalog.GenerationState;
 import io.bullpen.catalog.SideOutputOwnership;
 import io.bullpen.catalog.SlotChanges;
 import io.bullpen.cluster.control.ClusterStatus;
+import io.bullpen.cluster.control.MoveProgress;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.environment.Scope;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ final class ManagedDataflow {
     private final RestartPolicy policy;
     private final LinkBackoff linkBackoff;
     private final SuspendedGeneration suspended;
+    private final ShardMover mover;
 
     private final ReplicaMonitor replicaMonitor;
     private final FailoverPolicy failover;
@@ -73,6 +75,7 @@ final class ManagedDataflow {
         this.preparationListener = preparationListener;
         linkBackoff = new LinkBackoff(term);
         suspended = new SuspendedGeneration(term, membership);
+        mover = new ShardMover(term, membership, preparer, sender);
         policy = new RestartPolicy(term, membership, backoff);
         replicaMonitor = new ReplicaMonitor(term, membership);
         failover = new FailoverPolicy(term, membership, replicaMonitor);
@@ -87,6 +90,14 @@ final class ManagedDataflow {
         if (preparation != null) {
             preparationListener.run();
         }
+    }
+
+    void onMoveStatus(NodeMessage.MoveStatus status) {
+        mover.onStatus(status);
+    }
+
+    MoveProgress describeMove() {
+        return mover.describeMove();
     }
 
     void requestRemoval(Predicate<Catalog> condition, CompletableFuture<Catalog> result) {
@@ -189,7 +200,7 @@ final class ManagedDataflow {
         Optional<RestartPolicy.Restart> restart = policy.inspectGeneration(dataflow, active);
         if (restart.isPresent()) {
             if (restart.get().resumable()) {
-                suspended.allowResumption(catalog, dataflow);
+                suspended.allowResumption(catalog, dataflow, mover.findMove(), /* planned= */ false);
             }
             return proposeGeneration(dataflow, restart.get());
         }
@@ -214,6 +225,13 @@ final class ManagedDataflow {
             backoff.onRunning(checkpointed, term.getElapsedMillis());
         }
         SlotAllocator slots = allocator.get();
+        if (mover.appliesTo(dataflow, active, slots)) {
+            if (!mover.pollSwitch(catalog, dataflow, active, status, slots)) {
+                return List.of();
+            }
+            suspended.allowResumption(catalog, dataflow, mover.findMove(), /* planned= */ true);
+            return proposeGeneration(dataflow, RestartPolicy.Restart.RESUMABLE);
+        }
         return listChanges(
                 dataflow,
                 replicas.appliesTo(catalog, active, slots)
@@ -323,6 +341,7 @@ final class ManagedDataflow {
                 ? suspended.planResumption(catalog, dataflow, prepared.recovery(), tasks)
                 : Optional.empty();
         suspended.clearReports();
+        mover.endMove();
         LOGGER.info(
                 "Activating generation {} of dataflow {} with {} tasks{}",
                 preparedNumber,

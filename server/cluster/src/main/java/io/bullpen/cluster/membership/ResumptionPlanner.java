@@ -18,22 +18,19 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Decides which shards of a stopped generation its successor resumes, from the reports of their workers. */
 final class ResumptionPlanner {
     private final Generation.Recovery recovery;
-    private final Map<Generation.TaskSlot, SuspensionReport> reportsByWorker;
+    private final Map<Generation.TaskSlot, List<SuspensionReport>> reportsByWorker;
 
     /** The slots of the next generation, the owner of each shard, and where they continue. */
     record Plan(List<Generation.TaskSlot> tasks, ShardPlacement placement, Resumption resumption) {}
 
     /** The keys of {@code reportsByWorker} have no shards. {@code recovery} is what the stopped generation has committed. */
-    ResumptionPlanner(Generation.Recovery recovery, Map<Generation.TaskSlot, SuspensionReport> reportsByWorker) {
+    ResumptionPlanner(Generation.Recovery recovery, Map<Generation.TaskSlot, List<SuspensionReport>> reportsByWorker) {
         this.recovery = recovery;
         this.reportsByWorker = reportsByWorker;
     }
@@ -49,7 +46,7 @@ final class ResumptionPlanner {
             List<Generation.TaskSlot> workers, List<Generation.TaskSlot> previousTasks, NavigableSet<Long> cutTimes) {
         Position checkpoint = recovery.checkpoint().position();
         // Each journal is a prefix of the longest, apart from the steps before the checkpoint.
-        Optional<StepJournal> longest = reportsByWorker.values().stream()
+        Optional<StepJournal> longest = streamReports()
                 .map(SuspensionReport::journal)
                 .filter(journal -> journal.findCheckpointStep(checkpoint).isPresent())
                 .max(Comparator.comparingLong(StepJournal::getLastStep));
@@ -64,8 +61,7 @@ final class ResumptionPlanner {
         if (!end.isAbove(checkpoint)
                 || !cutTimes.subSet(checkpoint.timeNanos(), true, end.timeNanos(), true)
                         .isEmpty()
-                || reportsByWorker.values().stream()
-                        .anyMatch(report -> report.journal().getLastStep() > journal.getLastStep())) {
+                || streamReports().anyMatch(report -> report.journal().getLastStep() > journal.getLastStep())) {
             return Optional.empty();
         }
         List<Optional<SuspendedShard>> resumed = IntStream.range(0, workers.size())
@@ -94,51 +90,24 @@ final class ResumptionPlanner {
         tasks.forEach(task -> indexes.put(task.withShardCount(0), indexes.size()));
         return Optional.of(new Plan(
                 tasks,
-                new ShardPlacement(workers.stream().map(indexes::get).toList(), Map.of()),
+                new ShardPlacement(workers.stream().map(indexes::get).toList()),
                 new Resumption(checkpointStep, steps, startStep, consumedSteps)));
     }
 
-    /**
-     * Returns the worker of each shard. A shard goes to a worker that has it, and the others fill {@code slots} evenly.
-     *
-     * @param slots the workers of the next generation, with the shards that each should have in proportion
-     */
-    List<Generation.TaskSlot> assignShards(int shardCount, List<Generation.TaskSlot> slots) {
-        Map<Integer, Generation.TaskSlot> workersByShard = new TreeMap<>();
-        int[] counts = new int[slots.size()];
-        for (int index = 0; index < slots.size(); index++) {
-            Generation.TaskSlot worker = slots.get(index).withShardCount(0);
-            SuspensionReport report = reportsByWorker.get(worker);
-            for (SuspendedShard shard : report == null ? List.<SuspendedShard>of() : report.shards()) {
-                counts[index] += workersByShard.putIfAbsent(shard.shard(), worker) == null ? 1 : 0;
-            }
-        }
-        Queue<Integer> indexes = new PriorityQueue<>(Comparator.<Integer>comparingDouble(
-                        index -> (counts[index] + 1.0) / slots.get(index).shardCount())
-                .thenComparing(Comparator.naturalOrder()));
-        IntStream.range(0, slots.size()).forEach(indexes::add);
-        for (int shard = 0; shard < shardCount; shard++) {
-            if (!workersByShard.containsKey(shard)) {
-                int index = indexes.remove();
-                workersByShard.put(shard, slots.get(index).withShardCount(0));
-                counts[index]++;
-                indexes.add(index);
-            }
-        }
-        return List.copyOf(workersByShard.values());
-    }
-
     private Optional<SuspendedShard> findShard(Generation.TaskSlot worker, int shard) {
-        return Stream.ofNullable(reportsByWorker.get(worker))
+        return reportsByWorker.getOrDefault(worker, List.of()).stream()
                 .flatMap(report -> report.shards().stream())
                 .filter(suspended -> suspended.shard() == shard)
                 .findFirst();
     }
 
+    private Stream<SuspensionReport> streamReports() {
+        return reportsByWorker.values().stream().flatMap(List::stream);
+    }
+
     private long findCommittedStep(StepJournal journal) {
-        return journal.findLastStepUpTo(reportsByWorker.values().stream()
-                .map(SuspensionReport::committed)
-                .reduce(Position.BEGINNING, Position::max));
+        return journal.findLastStepUpTo(
+                streamReports().map(SuspensionReport::committed).reduce(Position.BEGINNING, Position::max));
     }
 
     /** Task 0 has shard 0. The other workers keep their task indexes if they can, and so their links. */

@@ -3,6 +3,7 @@ package io.bullpen.cluster.protocol;
 import io.bullpen.catalog.ClockLead;
 import io.bullpen.dataflow.graph.OperatorProfile;
 import io.bullpen.dataflow.protocol.CopyStatus;
+import io.bullpen.dataflow.protocol.ShardMove;
 import io.bullpen.dataflow.protocol.SuspensionReport;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
@@ -68,6 +69,12 @@ public sealed interface NodeMessage {
 
     /** Tells the leader what a stopped task has kept. It is repeated with each heartbeat. */
     record Suspension(WorkerIdentity worker, SuspensionReport report) implements NodeMessage {}
+
+    /** Asks the workers of a generation, and the destinations of {@code move}, to begin or continue it. */
+    record MoveRequest(ShardMove move) implements NodeMessage {}
+
+    /** Answers a {@link MoveRequest} with the followers of one worker. */
+    record MoveStatus(int dataflowId, int number, List<ShardMove.FollowerStatus> followers) implements NodeMessage {}
 
     /** Asks a task to hold until the catalog is newer than {@code catalogVersion}. */
     record HoldRequest(TaskId task, long catalogVersion, boolean includeReader, String replyAddress)

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes the files of running dataflows that no checkpoint in use references. Those are the last one, and the start of each
+ * Deletes the files of running dataflows that no checkpoint in use references. Those are the last one, that of a move, and the start of each
  * standby that is still reading it or {@linkplain CheckpointStorage#retainsStart may continue it}.
  *
  * <p>An unreferenced file may belong to a checkpoint that is not complete yet. So a <em>survey</em> lists the stored files and
@@ -184,7 +185,12 @@ public final class CheckpointSweeper {
             CheckpointReader files = new CheckpointReader(storage, term, reader, id, FETCH_BYTES);
             List<StateFile> referenced = new ArrayList<>();
             CompletableFuture<Void> marking = CompletableFuture.allOf();
-            for (Checkpoint root : Stream.concat(Stream.of(last), standbyStarts).toList()) {
+            for (Checkpoint root : Stream.of(
+                            Stream.of(last),
+                            standbyStarts,
+                            Stream.ofNullable(status.get().getMove(id).start()))
+                    .flatMap(Function.identity())
+                    .toList()) {
                 marking = marking.thenCompose(_ -> files.listReferencedFiles(root))
                         .thenAccept(referenced::addAll);
             }

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.worker;
 
+import io.bullpen.dataflow.protocol.ShardMove;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.WorkPool;
@@ -60,9 +61,11 @@ final class WorkPools {
                 Collections.max(pools, compareLoads()), pool -> pool.createQueue(WorkPool.BACKGROUND_WEIGHT));
     }
 
+    /** Followers do not count, so all of them avoid the pool of the tasks. */
     private Comparator<WorkPool> compareLoads() {
-        return Comparator.comparingLong(pool -> assignments.values().stream()
-                .filter(assignment -> assignment.pool().equals(pool))
+        return Comparator.comparingLong(pool -> assignments.entrySet().stream()
+                .filter(entry -> entry.getKey().generation() < ShardMove.MIN_NUMBER
+                        && entry.getValue().pool().equals(pool))
                 .count());
     }
 

@@ -17,10 +17,13 @@ import io.bullpen.dataflow.host.PlanCache;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.host.UploadQueue;
 import io.bullpen.dataflow.memory.PageStore;
+import io.bullpen.dataflow.protocol.ShardMove;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.dataflow.protocol.TaskStatus;
+import io.bullpen.dataflow.task.ShardFollower;
+import io.bullpen.dataflow.task.ShardHolder;
 import io.bullpen.dataflow.task.Task;
 import io.bullpen.environment.BlobStore;
 import io.bullpen.environment.CpuMeter;
@@ -46,6 +49,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,6 +74,7 @@ public final class Worker implements AutoCloseable {
     private final HoldExpiry holdExpiry;
     private final PeerMonitor peers;
     private final SuspendedTasks suspended;
+    private final ShardMoves moves;
     private final MemoryAccount memory;
     private final TaskHost host;
     private final WarmUpQueue warmUps;
@@ -136,6 +141,7 @@ public final class Worker implements AutoCloseable {
                         .findLeader()
                         .ifPresent(leader ->
                                 environment.sendToLeader(leader, new NodeMessage.Suspension(identity, report))));
+        moves = new ShardMoves(scope, new MoveHost(), suspended);
         memory = new MemoryAccount(settings.maxMemoryBytes(), settings.maxPageBytes(), threadCount);
         host = new Host(settings, threadFactory);
         warmUps = new WarmUpQueue(
@@ -206,6 +212,7 @@ public final class Worker implements AutoCloseable {
         }
         failures.keySet().retainAll(tasks.keySet());
         stopUnlinkedTasks(catalog);
+        moves.onCatalog(catalog);
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
             dataflow.listRunningGenerations().forEach(copy -> startAssignedTasks(dataflow, copy, catalog));
         }
@@ -251,7 +258,7 @@ public final class Worker implements AutoCloseable {
                         dataflow.withGeneration(view),
                         host,
                         protocolThreads.get((id.dataflowId() + id.generation()) % protocolThreads.size()),
-                        suspended.findPredecessor(dataflow.id()));
+                        suspended.listPredecessors(dataflow.id()));
                 tasks.put(id, task);
                 suspended.watchTask(task);
                 task.start(catalog);
@@ -287,9 +294,13 @@ public final class Worker implements AutoCloseable {
             Task task = tasks.get(receiver);
             if (task != null && incarnation == identity.incarnation()) {
                 task.deliverMessage(sender, content);
+            } else if (incarnation == identity.incarnation()) {
+                moves.deliverMessage(receiver, content);
             }
         } else if (message instanceof NodeMessage.CheckpointRequest(TaskId task)) {
             Optional.ofNullable(tasks.get(task)).ifPresent(Task::requestCheckpoint);
+        } else if (message instanceof NodeMessage.MoveRequest(ShardMove move)) {
+            scope.execute(() -> moves.onRequest(move, catalogLog.getCatalog()));
         } else if (message instanceof NodeMessage.HoldRequest request) {
             scope.execute(() -> onHoldRequest(request));
         } else if (message instanceof NodeMessage.PeerHeartbeat heartbeat) {
@@ -447,6 +458,7 @@ public final class Worker implements AutoCloseable {
             peers.sendHeartbeats();
             sendHeartbeat();
             suspended.repeatReports();
+            moves.expireMoves();
             reportLeads();
             if (dueBenchmarkCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
                 cpuMeter.requestBenchmark();
@@ -487,6 +499,37 @@ public final class Worker implements AutoCloseable {
                             List.copyOf(failures.values()),
                             tasks.values().stream().map(Task::sampleCopyStatus).toList(),
                             failedLinks.listLinks()));
+        }
+    }
+
+    private final class MoveHost implements ShardMoves.Host {
+        @Override
+        public boolean isOwnSlot(Generation.TaskSlot slot) {
+            return Worker.this.isOwnSlot(slot);
+        }
+
+        @Override
+        public Optional<Task> findOwner(int dataflowId, Generation generation) {
+            return generation.listOwners().stream()
+                    .flatMap(owner -> Stream.ofNullable(tasks.get(TaskId.of(dataflowId, owner))))
+                    .findFirst();
+        }
+
+        @Override
+        public ShardFollower createFollower(TaskId id, Catalog catalog, @Nullable ShardHolder neighbor) {
+            workPools.assignQueue(id, /* active= */ false, /* primary= */ true);
+            return new ShardFollower(
+                    id, catalog, host, protocolThreads.get(id.index() % protocolThreads.size()), neighbor);
+        }
+
+        @Override
+        public void releaseQueue(TaskId id) {
+            workPools.releaseQueue(id);
+        }
+
+        @Override
+        public void sendToLeader(NodeMessage message) {
+            leaderVerifier.findLeader().ifPresent(leader -> environment.sendToLeader(leader, message));
         }
     }
 

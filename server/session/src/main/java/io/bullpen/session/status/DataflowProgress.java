@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -110,6 +111,9 @@ public final class DataflowProgress {
         if (status.failuresByDataflow().containsKey(dataflow.id())) {
             return State.FAILING;
         }
+        if (!hasAllReports() && status.getMove(dataflow.id()).switchNanos() != null) {
+            return State.RUNNING;
+        }
         if (!hasAllReports()) {
             return generation == null || generation.number() <= 1 ? State.STARTING : State.RECOVERING;
         }
@@ -166,7 +170,7 @@ public final class DataflowProgress {
     public long getCommittedNanos() {
         return hasAllReports()
                 ? tasks.stream().mapToLong(TaskStatus::committedNanos).min().orElseThrow()
-                : Long.MIN_VALUE;
+                : Objects.requireNonNullElse(status.getMove(dataflow.id()).switchNanos(), Long.MIN_VALUE);
     }
 
     /** Returns the committed result rows of a query, including those of earlier generations and merged dataflows. */

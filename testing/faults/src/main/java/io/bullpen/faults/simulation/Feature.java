@@ -49,7 +49,8 @@ public enum Feature {
     RESUMED_SHARDS,
     RESTORED_BESIDE_RESUMED_SHARDS,
     PROMOTION,
-    SEQUENCER_PROMOTION;
+    SEQUENCER_PROMOTION,
+    MOVED_SHARDS;
 
     boolean occursIn(Catalog catalog, SimulatedCluster cluster) {
         SimulatedLog log = cluster.getLog();
@@ -154,6 +155,10 @@ public enum Feature {
             case RESTORED_BESIDE_RESUMED_SHARDS ->
                 streamResumptions(catalog)
                         .anyMatch(resumption -> resumption.consumedSteps().contains(Resumption.RESTORED));
+            case MOVED_SHARDS ->
+                cluster.findLeader().stream()
+                        .flatMap(leader -> leader.getStatus().moves().values().stream())
+                        .anyMatch(move -> move.start() != null && move.switchNanos() != null);
             case SPLIT_TRANSACTION -> log.getSplitCount() > 0;
             case SLOW_WORKER ->
                 cluster.findLeader().stream()
