@@ -40,3 +40,55 @@ These were written before the runs. One machine answers none of them, because it
 2. How much of Kafka's floor do checkpoints cause? The same run without them answers that.
 3. What is the peak of a start made of, once the job has enough workers?
 4. Do 200 one-core workers keep the worst p99 within 1.5 s from the start?
+
+## Second round: causes
+
+The set-up was as above. Workers logged each write of a transaction, and an agent sampled the brokers' request metrics. Each row is **one run** of 60 to 100 s from the first record.
+Every new cluster had other machines, and their stolen time differed more than most changes gain, so only rows with the same letter compare directly.
+
+| | job; active workers | change | stolen vCPUs: brokers; workers | appending a commit: median (p99), ms | latency |
+| --- | --- | --- | --- | --- | --- |
+| A | main; 2 with 4 threads | 8bc207d1 | 0.1 to 1.8; 0.6 | 561 (2,579) | rose to 29 s |
+| A | the same | no checkpoints | not noted; 0.3 to 0.8 | 482 (1,680) | rose to 15 s |
+| A | the same | followers without a pause, and two fetchers | 0 to 1.3; 0.2 to 1.4 | 663 (1,821) | rose to 9 s in 60 s |
+| A | main; 4 with 8 threads | | 0.2 to 1.6; 0.2 to 2.6 | 464 (3,744) | 4 to 13 s |
+| B | the same | spread writers, one connection per broker | at most 0.14; 0.2 | **76 (319)** | 2.4 s at the start, then a p99 of 0.7 to 1.8 s |
+| B | the same | that with CUBIC for BBR, no pause and three fetchers | not noted; 0.25 | 121 (712) | 3.9 s at the start, then the same |
+| B | mix; 8 with 8 threads | spread writers, one connection | at most 0.35; 0.5 | 58 (309) | 7 s while the generator lagged, then a p99 of 0.6 to 1.1 s |
+| B | main; 1, then 2, with 8 threads | default options | about 0.4; 0.5 | 277 (3,589), with a delayed broker from 42 s | 4 s on one worker, and 1.2 to 3 s on two |
+
+- **Checkpoints were not the cause**, as I had suspected. They were an eighth of the main job's bytes to Kafka, and the run without them fell behind too.
+- **Nor is the protocol.** Adding the partitions and the decision take 20 to 30 ms each. The time is in the append, and a broker accounts for only 30 to 50 ms of a request. The rest is the workers' network.
+- **The main job writes 122 MB/s of results.** An idle worker sent a burst of 16 MB to twelve brokers in 30 to 150 ms, but two busy ones sustained only about 90 MB/s each. A slow commit makes the next one larger, so the system does not recover.
+  A new dataflow now gets one worker per 1.5M result rows a second.
+- **One of four workers wrote half of the results.** A query's writer followed from the hash code of its name. Those of `bars_008` to `bars_014`, or `moving_average_040` to `043`, are consecutive, and so are the shards of a worker.
+  The four workers sent 37 to 69 MB/s, and with a multiplicative hash 43 to 49.
+- **More connections made commits slower.** A leader verifies each transaction with its coordinator. If two requests of one transaction wait for that, it fails the first with `NETWORK_EXCEPTION`, and the writer repeats those batches
+  in another round. Two pairs of runs had about 490 such retries. Eight connections to each broker also moved the burst no faster than one. This gain and the previous one were not separated.
+- The brokers' settings and the congestion control changed nothing measurable, so the defaults stay.
+- The floor of 0.4 to 0.7 s is probably not the brokers' load. With transaction protocol 2, the stock producer lets each leader add its own partition, and the coordinator writes those twelve additions in turn.
+- With one copy, the eight workers of the mix sent **133 bytes per event** at their interfaces, with results, checkpoints and acknowledgements. That is row B's mix, before page files were compressed.
+
+### The start
+
+| cause | change | effect |
+| --- | --- | --- |
+| The main job's estimate was 7.6 threads. The first sample raised it above 8, and the dataflow moved after 15 s in every run | a margin of a fifth for a new dataflow | no move in later runs |
+| These machines take two to three times the estimate | twice the shards, if half of the workers would be idle | see the last runs |
+| Four steps started with 4,096 rows per reader before the first had finished, and built a backlog of 0.9 s | four times that after the first step | with the next two rows, the main job's first 10 s fell from 2.4 to 1.5 s, on other machines |
+| One worker warmed its Kafka client, with 71 to 205 transactions, and none warmed TLS | all that have tasks do both, and also read | |
+| The limit of 20 s cut the mix's warm-up short; it needs 19 to 40 s | 60 s | |
+| The generator began in the interpreter and on untouched memory, up to 5.5 s behind | it warms up, and its heap is touched first | at most 0.6 s behind |
+| Keys were split by assumed costs, and joined again by sampled ones | wait for the sample | **it still happened**, at 10 and 60 s, and gave a peak of 4.5 s (N251) |
+
+On one core, the warm-up is far from enough. A local worker with one thread at 150,000 events/s peaked at 5.2 s, and needed 15 s to reach its steady 0.6 s. The compiler took 40% of the core meanwhile.
+I blamed the 280 deoptimizations, but `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`, which avoids most, peaked at 5.9 s. So real rows probably run code that synthetic ones never reach.
+
+### Failovers of healthy workers
+
+Each failover in these runs replaced a healthy worker, and made latency worse.
+
+- An active copy fills its network with commits, and a standby writes nothing, so the standby's links always look faster. One such takeover, 2 s into a feed, led to a second one and a peak of 14 s.
+- Heartbeats between workers wait behind rows on the same link. That caused four of six promotions in ten minutes, with peaks of 2.2 to 3.2 s.
+- On 200 one-core workers, the warm-up itself made workers look slow or silent: seven takeovers in a minute without a record (N250).
+- Workers of the mix that hold a second copy's output promote about 130 MB/s. Their full collections take 0.45 to 1.4 s, which exceeds the 0.5 s of a suspicion (N252).
