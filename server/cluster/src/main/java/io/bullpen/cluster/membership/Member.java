@@ -3,6 +3,7 @@ package io.bullpen.cluster.membership;
 import io.bullpen.catalog.Generation;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.environment.ExponentialBackoff;
 import io.bullpen.environment.Scheduler;
 import java.util.HashMap;
@@ -84,9 +85,19 @@ final class Member {
         }
         boolean current = next.catalogVersion() >= catalogVersion && next.connectedToLog();
         detector.onHeartbeat(next, current || next.catalogVersion() > heartbeat.catalogVersion(), leaderConnectedToLog);
-        speed.addSample(next.cpu());
         heartbeat = next;
+        if (!isWarmingWithoutRecords()) {
+            speed.addSample(next.cpu());
+        }
         return true;
+    }
+
+    /** A warm-up saturates a small worker. Until records arrive, that delays no result, and says nothing about the machine. */
+    boolean isWarmingWithoutRecords() {
+        return heartbeat.warming()
+                && heartbeat.tasks().stream()
+                        .allMatch(task -> task.metrics().getOrDefault(TaskMetric.ACCEPTED_RECORDS, 0L) == 0
+                                && task.countUnreadRecords() == 0);
     }
 
     /** Returns true once if this worker has outlived the start of the process {@code other}, and is not about to exit. */

@@ -184,11 +184,18 @@ public final class Membership {
 
     /** Is {@link #isSuspected} without the failures that may be another worker's. */
     boolean isUnresponsive(Generation.TaskSlot slot, int assignedWorkerCount) {
-        return isLost(slot) || testMember(slot, member -> member.getDetector().isUnresponsive(assignedWorkerCount));
+        return isLost(slot)
+                || testMember(
+                        slot,
+                        member -> !member.isWarmingWithoutRecords()
+                                && member.getDetector().isUnresponsive(assignedWorkerCount));
     }
 
     boolean hasSilentPeer(Generation.TaskSlot slot) {
-        return testMember(slot, member -> member.getDetector().hasSilentPeer());
+        return testMember(
+                slot,
+                member -> !member.isWarmingWithoutRecords()
+                        && member.getDetector().hasSilentPeer());
     }
 
     /** Returns true if the tasks of {@code generation} exchange rows without relays. */

@@ -41,7 +41,8 @@ public final class WorkerProber {
     public void onProbeReply(NodeMessage.ProbeReply reply) {
         Member.findProcess(members, reply.worker()).ifPresent(member -> {
             member.getDetector().onProbeReply();
-            if (member.getSpeed().addRoundTrip(clock.getElapsedMillis() - reply.probeMillis())) {
+            if (!member.isWarmingWithoutRecords()
+                    && member.getSpeed().addRoundTrip(clock.getElapsedMillis() - reply.probeMillis())) {
                 sendProbe(member, /* benchmark= */ false);
             }
         });

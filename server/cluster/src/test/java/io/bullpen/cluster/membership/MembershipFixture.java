@@ -28,6 +28,15 @@ abstract class MembershipFixture {
 
     static NodeMessage.Heartbeat createHeartbeat(
             String id, long incarnation, boolean draining, List<NodeMessage.GenerationFailure> failures) {
+        return createHeartbeat(id, incarnation, draining, /* warming= */ false, failures);
+    }
+
+    static NodeMessage.Heartbeat createHeartbeat(
+            String id,
+            long incarnation,
+            boolean draining,
+            boolean warming,
+            List<NodeMessage.GenerationFailure> failures) {
         return new NodeMessage.Heartbeat(
                 new NodeMessage.WorkerIdentity(id, incarnation, id, 1),
                 0,
@@ -36,7 +45,7 @@ abstract class MembershipFixture {
                 false,
                 0,
                 draining,
-                false,
+                warming,
                 CpuSample.EMPTY,
                 List.of(),
                 failures,

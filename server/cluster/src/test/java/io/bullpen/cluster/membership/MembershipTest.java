@@ -19,6 +19,21 @@ class MembershipTest extends MembershipFixture {
     private static final Generation.TaskSlot SLOT_OF_A = new Generation.TaskSlot("a", 1, "a", 1);
 
     @Test
+    void suspectsNoWorkerThatWarmsUpWithoutRecordsUntilItIsLost() {
+        var warming = new Generation.TaskSlot("a", 1, "a", 1);
+        var ready = new Generation.TaskSlot("b", 1, "b", 1);
+        runHeartbeats(1000);
+        membership.onHeartbeat(createHeartbeat("a", 1, /* draining= */ false, /* warming= */ true, List.of()), 0, true);
+
+        simulator.runFor(1000);
+        assertThat(membership.isSuspected(ready, 3)).isTrue();
+        assertThat(membership.isSuspected(warming, 3)).isFalse();
+
+        simulator.runFor(2000);
+        assertThat(membership.isSuspected(warming, 3)).isTrue();
+    }
+
+    @Test
     void awaitsAnUnknownWorkerOnlyAtTheStartOfATerm() {
         assertThat(membership.isAwaited(SLOT_OF_A)).isTrue();
         simulator.runFor(4000);
