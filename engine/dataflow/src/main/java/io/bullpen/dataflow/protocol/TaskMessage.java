@@ -148,7 +148,7 @@ public sealed interface TaskMessage {
     /**
      * Answers a {@link StepReport}. Each later step follows as a {@link StepStart}.
      *
-     * @param lastCut the end of {@code lastStep}, or null unless that is a cut
+     * @param lastCut the end of {@code lastStep}, or null unless a replica can start there
      * @param steps those from the reported last one to {@code lastStep}
      */
     record StepSync(long lastStep, @Nullable Position lastCut, List<Announcement> steps) implements TaskMessage {}

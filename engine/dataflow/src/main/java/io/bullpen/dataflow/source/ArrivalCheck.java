@@ -28,6 +28,7 @@ final class ArrivalCheck {
     private Catalog catalog = Catalog.EMPTY;
     private ArrivalBounds bounds;
     private @Nullable ReadFrontier frontier;
+    private long releasedNanos = Long.MIN_VALUE;
     private long clockNanos;
 
     /** The bound of the offsets below {@link #rangeEndOffset}, or null if they have none. */
@@ -105,7 +106,12 @@ final class ArrivalCheck {
         if (frontier == null) {
             frontier = ReadFrontier.of(catalog, table, partition);
         }
-        return frontier.hasPassed(offset, watermarkNanos);
+        return releasedNanos > watermarkNanos || frontier.hasPassed(offset, watermarkNanos);
+    }
+
+    /** Is {@link ReadFrontier#releasedNanos} for the steps of the running generation. */
+    void setReleased(long timeNanos) {
+        releasedNanos = timeNanos;
     }
 
     BoundRequest createRequest(long nowNanos, List<BoundRequest.EndOffsetSample> samples) {

@@ -29,6 +29,7 @@ final class LeadCheck {
     private final EndOffsetHistory history = new EndOffsetHistory();
     private Catalog catalog = Catalog.EMPTY;
     private @Nullable ReadFrontier frontier;
+    private long releasedNanos = Long.MIN_VALUE;
     private long clockNanos;
     private long clockMillis;
 
@@ -117,7 +118,12 @@ final class LeadCheck {
         if (frontier == null) {
             frontier = ReadFrontier.ofLeads(catalog, table, partition);
         }
-        return !frontier.hasPassed(offset, watermarkNanos);
+        return releasedNanos <= watermarkNanos && !frontier.hasPassed(offset, watermarkNanos);
+    }
+
+    /** Is {@link ReadFrontier#releasedNanos} for the steps of the running generation. */
+    void setReleased(long timeNanos) {
+        releasedNanos = timeNanos;
     }
 
     void onIncrease() {

@@ -111,6 +111,13 @@ final class SourcePartition {
         updateWait();
     }
 
+    /** Notes that another copy has raised the watermark to {@code timeNanos} with no more decisions than the catalog has. */
+    void setReleased(long timeNanos) {
+        watermark.getArrivalCheck().setReleased(timeNanos);
+        watermark.getLeadCheck().setReleased(timeNanos);
+        updateWait();
+    }
+
     private void updateWait() {
         if (waitingKind == RecordClassifier.Kind.UNDECIDED
                 && watermark.getArrivalCheck().isDecided(nextOffset, watermark.getNanos())) {

@@ -181,6 +181,10 @@ public final class SourceReader {
         truncationGuard.onStepAnnounced(end);
     }
 
+    void setReleased(Position end) {
+        partitions.forEach(partition -> partition.setReleased(end.roundUpToTime()));
+    }
+
     boolean hasReadTo(Position end) {
         return partitions.stream().noneMatch(partition -> end.isAbove(Position.atTime(partition.getWatermarkNanos())));
     }

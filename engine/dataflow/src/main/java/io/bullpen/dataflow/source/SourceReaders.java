@@ -60,6 +60,12 @@ public final class SourceReaders {
         readers.forEach(reader -> reader.onStepAnnounced(end));
     }
 
+    /** Reads to the {@code end} of a step without waiting for a bound or a lead, because another copy has. It needs the step's catalog. */
+    public void followStep(Position end) {
+        readers.forEach(reader -> reader.setReleased(end));
+        tryFetch();
+    }
+
     /** Returns true if all rows below {@code end} have been read. */
     public boolean hasReadTo(Position end) {
         return readers.stream().allMatch(reader -> reader.hasReadTo(end));

@@ -6,6 +6,7 @@ import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Position;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.physical.Strategy;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -69,6 +70,16 @@ final class CutSchedule {
     boolean changesPlanWithin(Position start, Position end) {
         Long lastNanos = planTimes.floor(end.timeNanos());
         return lastNanos != null && lastNanos > start.timeNanos();
+    }
+
+    /** Returns true if the plan from {@code position} on divides the rows of a key among shards. */
+    boolean slicesRowsAt(Position position) {
+        return !catalog.getPlan(dataflowId)
+                        .getChoices(position.timeNanos())
+                        .keySplits()
+                        .isEmpty()
+                || catalog.listRunningQueries(dataflowId, position.timeNanos()).stream()
+                        .anyMatch(query -> query.strategy() == Strategy.TIME);
     }
 
     boolean changesPlanAt(Position position) {

@@ -63,6 +63,7 @@ public final class Sequencer {
 
     private long lastBuildStep;
     private boolean pausedAtCuts;
+    private boolean hasJoiningReplica;
     private long nextStepMillis;
     /** True if the next step has had to wait for rows. It is then not behind, even if they fill the row budget. */
     private boolean waitedForRows;
@@ -155,6 +156,21 @@ public final class Sequencer {
     /** Returns the last step for which the shards build a graph. */
     public long getLastBuildStep() {
         return lastBuildStep;
+    }
+
+    /** While {@code joining}, a replica may start from any checkpoint. */
+    void setJoining(boolean joining) {
+        hasJoiningReplica = joining;
+    }
+
+    /**
+     * Returns true if a replica could start after the {@code last} step, which this sequencer has announced or adopted. Otherwise one of the next
+     * steps allows that, even without rows.
+     */
+    boolean admitReplica(TaskMessage.StepStart last) {
+        boolean needsRebuild = !last.planChange() && cuts.slicesRowsAt(lastEnd);
+        planOutdated |= needsRebuild && last.checkpoint();
+        return last.isCut() && !needsRebuild;
     }
 
     /** Makes the next possible step a checkpoint. */
@@ -297,6 +313,8 @@ public final class Sequencer {
         checkpoints.onStep(lastEnd, end);
         boolean checkpoint =
                 role instanceof SequencerRole.Active && checkpoints.tryOpenCheckpoint(lastStep + 1, lastEnd, end);
+        // Shards exchange the state of split keys in the first step of a graph, and no checkpoint has those copies.
+        planChange |= checkpoint && hasJoiningReplica && cuts.slicesRowsAt(end);
         lastStep++;
         lastBuildStep = needsGraph && end.isAbove(lastEnd) ? lastStep : lastBuildStep;
         needsGraph = planChange || (needsGraph && lastBuildStep < lastStep);

@@ -3,6 +3,7 @@ package io.bullpen.dataflow.step;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.Replication;
+import io.bullpen.data.Position;
 import io.bullpen.dataflow.checkpoint.CheckpointTimer;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.host.TaskLinks;
@@ -96,6 +97,8 @@ public final class SequencerHost {
             if (!promoted.isEmpty()) {
                 timer.abandonCheckpoint();
             }
+            sequencer.setJoining(getGeneration().replication().replicas().stream()
+                    .anyMatch(replica -> replica.checkpoint() == null));
             promotedNumber = promoted.isEmpty() ? 0 : promoted.getFirst().number();
         }
         followers.removeIf(copy -> !links.listCopies(copy.index()).contains(copy));
@@ -164,13 +167,23 @@ public final class SequencerHost {
                         .ifPresent(report -> {
                             links.sendMessage(
                                     copy,
-                                    feed.createSync(report, task.getCheckpoint().position()));
+                                    feed.createSync(report, report.lastStep() < 0 ? findReplicaStart(running) : null));
                             if (report.lastStep() < 0) {
                                 running.requestCheckpoint();
                             }
                         });
             }
         }
+    }
+
+    /** A standby that has taken over may be at the last checkpoint, and still have the partial aggregates which that has sent. */
+    private @Nullable Position findReplicaStart(Sequencer running) {
+        return feed.getLastStep() == 0
+                ? task.getCheckpoint().position()
+                : feed.findLastStep()
+                        .filter(running::admitReplica)
+                        .map(TaskMessage.StepStart::end)
+                        .orElse(null);
     }
 
     private void announceStep(TaskMessage.StepStart start) {

@@ -191,16 +191,8 @@ public final class StepFeed {
         return Optional.ofNullable(steps.get(lastStep)).map(Announcement::start);
     }
 
-    /** Answers {@code report}. Before the first step, this task is at {@code start}. */
-    TaskMessage.StepSync createSync(TaskMessage.StepReport report, Position start) {
-        // A standby that has taken over may be at the last checkpoint, and still have the partial aggregates which that
-        // has sent.
-        Position lastCut = lastStep == 0
-                ? start
-                : findLastStep()
-                        .filter(TaskMessage.StepStart::isCut)
-                        .map(TaskMessage.StepStart::end)
-                        .orElse(null);
+    /** Answers {@code report}. */
+    TaskMessage.StepSync createSync(TaskMessage.StepReport report, @Nullable Position lastCut) {
         return new TaskMessage.StepSync(
                 lastStep,
                 lastCut,
@@ -212,7 +204,7 @@ public final class StepFeed {
     private void addStep(Announcement step) {
         if (step.getStep() == lastStep + 1) {
             steps.put(++lastStep, step);
-            if (inputStart == null && step.start().checkpoint()) {
+            if (inputStart == null && (step.start().checkpoint() || step.start().planChange())) {
                 inputStart = step.start().end();
             }
             arrivalMillisByStep.put(lastStep, scope.getElapsedMillis());

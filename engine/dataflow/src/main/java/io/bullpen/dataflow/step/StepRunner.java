@@ -227,8 +227,12 @@ public final class StepRunner {
             if (step.hasOutput() && step.countFinishedStages() < finishedLimit) {
                 finishStage(step);
             }
-            if (step.hasAllInputs() && step.countStartedStages() < startedLimit && hasSourceRows(step)) {
-                startStage(step);
+            if (step.hasAllInputs() && step.countStartedStages() < startedLimit) {
+                if (hasSourceRows(step)) {
+                    startStage(step);
+                } else {
+                    readers.followStep(step.getInterval().end());
+                }
             }
             if (step.getAnnouncement().step() == finishedStep + 1
                     && step.countFinishedStages() == getGraph().getStageCount()

@@ -9,6 +9,7 @@ import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.environment.Scheduler;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,13 @@ final class HoldProtocol {
     private final @Nullable Consumer<NodeMessage.HoldReply> replyListener;
     private final Map<TaskId, String> awaitedAddresses = new LinkedHashMap<>();
     private final CompletableFuture<OptionalLong> result = new CompletableFuture<>();
+    /** The dataflows that have had further copies, with the time that their steps have reached. */
+    private final Map<Integer, Long> stepNanosByDataflow = new HashMap<>();
+
+    private final Map<ReadPartition, Long> watermarksByPartition = new HashMap<>();
     private long earliestCutNanos;
+
+    private record ReadPartition(int dataflowId, String table, int partition) {}
 
     /**
      * Requires {@link #canHold}.
@@ -68,6 +75,9 @@ final class HoldProtocol {
             // During a replay the sequencer is behind output that is already committed.
             DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(dataflowId));
             earliestCutNanos = Math.max(earliestCutNanos, dataflow.computeEarliestCutNanos());
+            if (dataflow.primary() && generation.lastNumber() > generation.number()) {
+                stepNanosByDataflow.put(dataflowId, Long.MIN_VALUE);
+            }
             // A standby's steps follow those of the active generation, but its readers do not.
             Stream<TaskCopy> held = includeReaders
                     ? generation.listRunningGenerations().stream().flatMap(copy -> copy.listTaskCopies().stream())
@@ -85,7 +95,7 @@ final class HoldProtocol {
     }
 
     /**
-     * Returns the earliest time for a cut, or nothing if a task does not answer in time. The timeout is longer while a
+     * Returns the earliest time for a cut, or nothing if a task does not answer in time or a reader must catch up. The timeout is longer while a
      * worker has yet to see this version, because a retry would make it wait for the next one.
      */
     CompletableFuture<OptionalLong> requestHold(Scheduler scheduler) {
@@ -96,6 +106,13 @@ final class HoldProtocol {
     void onReply(NodeMessage.HoldReply reply) {
         if (reply.catalogVersion() == catalogVersion && awaitedAddresses.remove(reply.task()) != null) {
             earliestCutNanos = Math.max(earliestCutNanos, reply.earliestCutNanos());
+            int dataflowId = reply.task().dataflowId();
+            stepNanosByDataflow.computeIfPresent(dataflowId, (_, nanos) -> Math.max(nanos, reply.earliestCutNanos()));
+            reply.partitions()
+                    .forEach(reader -> watermarksByPartition.merge(
+                            new ReadPartition(dataflowId, reader.table(), reader.partition()),
+                            reader.watermarkNanos(),
+                            Math::max));
             if (replyListener != null) {
                 replyListener.accept(reply);
             }
@@ -119,8 +136,15 @@ final class HoldProtocol {
 
     private void completeIfHeld() {
         if (awaitedAddresses.isEmpty()) {
-            result.complete(OptionalLong.of(earliestCutNanos));
+            result.complete(hasTrailingPartition() ? OptionalLong.empty() : OptionalLong.of(earliestCutNanos));
         }
+    }
+
+    /** Steps can depend on records that only a copy has read which has left since. Nothing may be decided about those until another has. */
+    private boolean hasTrailingPartition() {
+        return watermarksByPartition.entrySet().stream()
+                .anyMatch(read -> read.getValue()
+                        < stepNanosByDataflow.getOrDefault(read.getKey().dataflowId(), Long.MIN_VALUE));
     }
 
     private static SortedMap<Integer, Generation> listGenerations(Catalog catalog, ClusterControl.Hold hold) {
