@@ -9,6 +9,7 @@
 
   <modules>
     <module>core/data</module>
+    <module>core/usercode</module>
     <module>core/functions</module>
     <module>core/plan</module>
     <module>core/environment</module>
@@ -81,6 +82,11 @@
       <dependency>
         <groupId>io.bullpen</groupId>
         <artifactId>bullpen-data</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.bullpen</groupId>
+        <artifactId>bullpen-usercode</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,6 +16,10 @@
       <artifactId>bullpen-data</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.bullpen</groupId>
+      <artifactId>bullpen-usercode</artifactId>
+    </dependency>
+    <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>

@@ -1,8 +1,8 @@
 package io.bullpen.catalog;
 
 import io.bullpen.data.Stored;
-import io.bullpen.functions.user.JavaCode;
-import io.bullpen.functions.user.JavaRoutine;
+import io.bullpen.usercode.JavaCode;
+import io.bullpen.usercode.JavaRoutine;
 import java.util.Base64;
 import java.util.List;
 

@@ -3,8 +3,8 @@ package io.bullpen.functions;
 import static io.bullpen.functions.FunctionDefinition.defineFunction;
 
 import io.bullpen.data.Vector;
-import io.bullpen.functions.user.JavaCode;
-import io.bullpen.functions.user.JavaMethod;
+import io.bullpen.usercode.JavaCode;
+import io.bullpen.usercode.JavaMethod;
 import java.util.Objects;
 
 /** Calls a scalar function of an administrator. */

@@ -4,8 +4,8 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.Vector;
-import io.bullpen.functions.user.JavaCode;
-import io.bullpen.functions.user.JavaMethod;
+import io.bullpen.usercode.JavaCode;
+import io.bullpen.usercode.JavaMethod;
 
 /** The array that an ordered aggregate of an administrator updates with each row, and its last result. */
 final class JavaState extends AggregateState {

@@ -1,6 +1,6 @@
 package io.bullpen.plan.expression;
 
-import io.bullpen.functions.user.JavaCode;
+import io.bullpen.usercode.JavaCode;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;

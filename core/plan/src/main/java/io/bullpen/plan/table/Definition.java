@@ -3,7 +3,7 @@ package io.bullpen.plan.table;
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.Stored;
-import io.bullpen.functions.user.JavaRoutine;
+import io.bullpen.usercode.JavaRoutine;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -1,11 +1,11 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.functions.user.JavaCode;
-import io.bullpen.functions.user.JavaMethod;
 import io.bullpen.plan.expression.AggregateCall;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.reference.expression.BoxedValues;
 import io.bullpen.reference.expression.ExactNumbers;
+import io.bullpen.usercode.JavaCode;
+import io.bullpen.usercode.JavaMethod;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;

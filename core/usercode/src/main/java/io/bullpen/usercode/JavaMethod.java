@@ -1,4 +1,4 @@
-package io.bullpen.functions.user;
+package io.bullpen.usercode;
 
 import io.bullpen.data.EvaluationError;
 import io.bullpen.data.QueryException;

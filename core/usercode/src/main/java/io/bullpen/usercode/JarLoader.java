@@ -1,4 +1,4 @@
-package io.bullpen.functions.user;
+package io.bullpen.usercode;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

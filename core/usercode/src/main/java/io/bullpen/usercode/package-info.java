@@ -1,2 +1,2 @@
 /** Loads and calls the Java functions that an administrator has added. */
-package io.bullpen.functions.user;
+package io.bullpen.usercode;

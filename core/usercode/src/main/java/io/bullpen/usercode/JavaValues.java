@@ -1,4 +1,4 @@
-package io.bullpen.functions.user;
+package io.bullpen.usercode;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

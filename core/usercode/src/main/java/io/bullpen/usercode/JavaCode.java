@@ -1,4 +1,4 @@
-package io.bullpen.functions.user;
+package io.bullpen.usercode;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
