@@ -64,7 +64,7 @@ Every new cluster had other machines, and their stolen time differed more than m
 - **One of four workers wrote half of the results.** A query's writer followed from the hash code of its name. Those of `bars_008` to `bars_014`, or `moving_average_040` to `043`, are consecutive, and so are the shards of a worker.
   The four workers sent 37 to 69 MB/s, and with a multiplicative hash 43 to 49.
 - **More connections made commits slower.** A leader verifies each transaction with its coordinator. If two requests of one transaction wait for that, it fails the first with `NETWORK_EXCEPTION`, and the writer repeats those batches
-  in another round. Two pairs of runs had about 490 such retries. Eight connections to each broker also moved the burst no faster than one. This gain and the previous one were not separated.
+  in another round. Four runs had about 490 such retries in all. Eight connections to each broker also moved the burst no faster than one. This gain and the previous one were not separated.
 - The brokers' settings and the congestion control changed nothing measurable, so the defaults stay.
 - The floor of 0.4 to 0.7 s is probably not the brokers' load. With transaction protocol 2, the stock producer lets each leader add its own partition, and the coordinator writes those twelve additions in turn.
 - With one copy, the eight workers of the mix sent **133 bytes per event** at their interfaces, with results, checkpoints and acknowledgements. That is row B's mix, before page files were compressed.
@@ -89,6 +89,36 @@ I blamed the 280 deoptimizations, but `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeT
 Each failover in these runs replaced a healthy worker, and made latency worse.
 
 - An active copy fills its network with commits, and a standby writes nothing, so the standby's links always look faster. One such takeover, 2 s into a feed, led to a second one and a peak of 14 s.
-- Heartbeats between workers wait behind rows on the same link. That caused four of six promotions in ten minutes, with peaks of 2.2 to 3.2 s.
-- On 200 one-core workers, the warm-up itself made workers look slow or silent: seven takeovers in a minute without a record (N250).
+- Heartbeats between workers wait behind rows on the same link. That caused four of six promotions in ten minutes, with peaks of up to 3.2 s. Any message from a peer now counts (8086b49e).
+- On 200 one-core workers, the warm-up itself made workers look slow or silent: seven takeovers in a minute without a record. Such a worker is no longer judged (926aa9cc), which was not run on 200 again.
 - Workers of the mix that hold a second copy's output promote about 130 MB/s. Their full collections take 0.45 to 1.4 s, which exceeds the 0.5 s of a suspicion (N252).
+
+One run of the mix with G1 and the two trap limits peaked at 1.8 s at its start, against 5.7 s before on the same machines, and its work threads took about a tenth more CPU time. In another, half of the workers had only the trap limits,
+and their first steps were no faster. So G1 or already touched memory made the difference. G1 alone was not run, and the options stay.
+
+### 50 ms on one broker
+
+The delay was added to what one broker sends, under load. **Both runs missed 2 s.** The main job on two workers and twelve brokers rose from 1.2 to 7.8 s in 15 s, and a takeover then took it to 18 s. The mix on four workers with replicas and
+sixteen brokers rose from 1.3 s to between 2.1 and 6.9 s, beside two full collections and a promotion. A produce request to that broker took 200 to 900 ms, even in a commit of 2 MB, where three round trips would take 150.
+The hosts use BBR, which keeps the lowest round trip for 10 s, and sizes its window by that. So each connection may be limited to a few MB/s; I did not confirm that with the sockets' counters.
+Kafka replicates over one connection per pair of brokers, and the verification allows a writer only one. Next to try: more replica fetchers under the delay, and appending a transaction's first batches before its last step.
+
+### 200 one-core workers
+
+**Both runs collapsed**, with 20 brokers and the main job at 2M events/s from the first record. Brokers lost up to 2.3 of their 4 vCPUs.
+
+| | default options, shortly before 9fa26622 | `'parallelism' = '200'`, 7af7f780 |
+| --- | --- | --- |
+| workers | 64 active, 64 standby | 180 to 199 active |
+| feed | 70 s | 120 s |
+| p99 of the first intervals, s | 3.5, 9.1, 9.7, 16.4 | 6.0, 12.9, 17.9, 23.1 |
+| worst query's p99 | 69 s; a sample equals the reference | over 139 s; stopped, so not verified |
+| last generation number | 20 | 27 |
+
+In the first, the first step was empty and still ended 2.6 s after it was due, because every worker built its graph on a cold core. A stage then took the median task 35 to 170 ms, and the slowest up to 500. The split of 32 keys
+at 3 s cost another 2.5 s. The JVMs' own threads took 19.6 cores, and the work threads 8.1. With that backlog, workers were declared slow or lost, and each remedy was a restart that replayed the backlog on cold workers again.
+The [earlier 985 ms](scale.md#200-forced-workers) on 200 workers followed 105 s at a tenth of the rate. That ramp was not repeated, so the warm state of today's design is unknown at this size. What stands in the way, in order (N250):
+
+1. A dataflow with more than 32 tasks moves as a whole for one slow worker, and among 200 there always is one. A backlog should stop such moves.
+2. The graph and the first key splits should exist before the first record.
+3. The warm-up should run on the plan with splits, and on a sample of the real topic where there is one.
