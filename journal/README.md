@@ -69,10 +69,12 @@ One file per design decision, with the options, their measurements and the wrong
 - [How many tasks a dataflow gets](parallelism.md)
 - [From one machine to 200 and 1,000 nodes](scale.md)
 - [Keeping one failure from stopping everything](failure-isolation.md)
+- [Isolating a query that delays the others](query-isolation.md)
 - [Latency between faults](latency-between-faults.md)
 - [CPU time of a cold start](start-up-cost.md)
 - [A catalog that runs for months](catalog-growth.md)
 - [A status that names the cause](status.md)
+- [Where the latency goes](latency-breakdown.md)
 - [Which query is expensive](query-figures.md)
 - [One task per worker](task-per-worker.md)
 

@@ -110,4 +110,4 @@ One of three bundled brokers was killed, on three shared cores at 100 records/s,
 | `min.insync.replicas=3` | 75 s | 5.4 s |
 | one replica, on that broker | until the broker returns | 5.3 s |
 
-Not done: a topic that is slow but has its replicas is not recognized. An operator's exception still restarts the dataflow.
+Not done: a topic that is slow but has its replicas is not recognized. An operator's exception still restarts the dataflow, unless it is [a limit](query-isolation.md).

@@ -85,7 +85,47 @@ class CostlyQueryTest extends ClusterFixture implements ClusterInternals {
         assertThat(getGenerationNumber()).isOne();
     }
 
-    @Test
+    /** The join yields about 200 times for the burst, and each of those work items takes simulated time. */
+@Test
+void findsAQuadraticJoinByItself() {
+execute("""
+        CREATE QUERY pairs WITH ('admission' = 'force') AS SELECT l.name FROM events l JOIN events r
+        ON l.name = r.name AND r.event_time BETWEEN l.event_time - INTERVAL '1' SECOND AND l.event_time
+        WHERE MOD(CHAR_LENGTH(l.name) * CHAR_LENGTH(r.name), 7) = 0
+        """);
+runFeed(5000);
+cluster.getProcess("worker").getCpu().setActionMicros(10_000);
+cluster.getProcess("second").getCpu().setActionMicros(10_000);
+
+for (int index = 0; index < 14_000; index++) { appendEvent(index % 2, "burst", 0); }
+runFeed(5000);
+
+assertThat(getState("pairs")).isEqualTo("isolated");
+assertThat(explainState("pairs")).contains("% of the time of late steps");
+assertOutputIsCurrent("totals");
+assertThat(getCatalog().failures()).hasSize(1);
+assertThat(getGenerationNumber()).isOne();
+}
+
+@Test
+void failsAQueryAtTheLimitOfOneKeyWithoutARestart() {
+execute("""
+        CREATE QUERY names WITH ('admission' = 'force') AS SELECT COUNT(DISTINCT name) AS name_count
+        FROM SESSION(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' MINUTE) GROUP BY window_start, window_end
+        """);
+runFeed(3000);
+
+for (int round = 0; round < 100 && !getState("names").equals("failed"); round++) {
+for (int index = 0; index < 20; index++) { appendEvent(index % 2, (round + " " + index + " ").repeat(10_000), 0); }
+runFeedWithCurrentOutput("totals", 100);
+}
+
+assertThat(getState("names")).isEqualTo("failed");
+assertThat(explainState("names")).contains("the distinct values of one key");
+assertThat(getGenerationNumber()).isOne();
+}
+
+@Test
     void neverStopsTheLastQuery() {
         isolateQuery("sums");
         runFeed(100);
