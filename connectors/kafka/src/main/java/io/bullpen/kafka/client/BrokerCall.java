@@ -1,5 +1,6 @@
 package io.bullpen.kafka.client;
 
+import org.apache.kafka.common.requests.FetchRequest;
 import java.util.Objects;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.Node;
@@ -45,7 +46,12 @@ public final class BrokerCall {
         return broker;
     }
 
-    int getConnectionIndex() {
+    /** Returns how long the request asks the broker to wait for records. */
+int getRequestedWaitMillis() {
+return request instanceof FetchRequest.SimpleBuilder fetch ? fetch.build(fetch.latestAllowedVersion()).maxWait() : 0;
+}
+
+int getConnectionIndex() {
         return connectionIndex;
     }
 

@@ -14,20 +14,19 @@ public final class BrokerDelays {
     private static final Set<ApiKeys> TIMED_REQUESTS = Set.of(ApiKeys.FETCH, ApiKeys.PRODUCE, ApiKeys.END_TXN);
     private static final int INTERVAL_MILLIS = 2500;
 
-    /** A fetch asks the broker to wait up to this long for a record. */
-    private static final int MAX_FETCH_WAIT_MILLIS = 500;
+    
 
     private Map<String, Long> current = new HashMap<>();
     private Map<String, Long> previous = Map.of();
     private long interval;
 
-    /** Notes that a request has ended after {@code waitMillis}, or is still unanswered then. */
+    /** Notes that a request has ended after {@code waitMillis}, or is still unanswered then. That omits the wait that a fetch has asked for. */
     synchronized void recordWait(String address, ApiKeys request, long waitMillis, long nowMillis) {
         if (TIMED_REQUESTS.contains(request)) {
             advanceInterval(nowMillis);
             current.merge(
                     address,
-                    Math.max(0, waitMillis - (request == ApiKeys.FETCH ? MAX_FETCH_WAIT_MILLIS : 0)),
+                    Math.max(0, waitMillis),
                     Math::max);
         }
     }

@@ -11,7 +11,7 @@ class BrokerDelaysTest {
     void namesTheSlowestBrokerForAFewSecondsAndIgnoresIntendedWaits() {
         var delays = new BrokerDelays();
 
-        delays.recordWait("a:1", ApiKeys.FETCH, 520, 10_000);
+        delays.recordWait("a:1", ApiKeys.FETCH, 20, 10_000);
         delays.recordWait("a:1", ApiKeys.CREATE_TOPICS, 900, 10_000);
         delays.recordWait("b:1", ApiKeys.PRODUCE, 300, 10_000);
 

@@ -88,19 +88,23 @@ class CostlyQueryTest extends ClusterFixture implements ClusterInternals {
     /** The join yields about 200 times for the burst, and each of those work items takes simulated time. */
 @Test
 void findsAQuadraticJoinByItself() {
+for (int index = 0; index < 10; index++) { execute("CREATE QUERY cheap_%d AS SELECT name FROM events WHERE name = 'k0'".formatted(index)); }
 execute("""
         CREATE QUERY pairs WITH ('admission' = 'force') AS SELECT l.name FROM events l JOIN events r
-        ON l.name = r.name AND r.event_time BETWEEN l.event_time - INTERVAL '1' SECOND AND l.event_time
+        ON r.event_time BETWEEN l.event_time - INTERVAL '1' SECOND AND l.event_time
         WHERE MOD(CHAR_LENGTH(l.name) * CHAR_LENGTH(r.name), 7) = 0
         """);
 runFeed(5000);
-cluster.getProcess("worker").getCpu().setActionMicros(10_000);
-cluster.getProcess("second").getCpu().setActionMicros(10_000);
+cluster.getProcess("worker").getCpu().setActionMicros(6000);
+cluster.getProcess("second").getCpu().setActionMicros(6000);
 
-for (int index = 0; index < 14_000; index++) { appendEvent(index % 2, "burst", 0); }
+for (int index = 0; index < 14_000; index++) { appendEvent(index % 2, "burst", index / 100); }
 runFeed(5000);
 
 assertThat(getState("pairs")).isEqualTo("isolated");
+cluster.getProcess("worker").getCpu().setActionMicros(0);
+cluster.getProcess("second").getCpu().setActionMicros(0);
+runFeed(2000);
 assertThat(explainState("pairs")).contains("% of the time of late steps");
 assertOutputIsCurrent("totals");
 assertThat(getCatalog().failures()).hasSize(1);
