@@ -49,10 +49,30 @@ The isolated query's items would occupy all threads of the pool, whatever their 
 
 ## Result
 
-RESULTS
+7af7f780 on an idle AMD EPYC: the 300 standard queries on a worker with two cores, and the broker, the coordinator and the generator on two more. One query was created, and dropped after 22 s.
+The figure is the greatest age of the others' committed time in `SHOW TASKS`, in three runs. It is about 1.1 s without that query, of which the age of the status is up to 0.45 s. No run restarted the dataflow.
+
+| added query | events/s | greatest age, s | isolated |
+| --- | --- | --- | --- |
+| self-join of ten minutes by venue, created with the override | 200,000 | 1.67, 1.80, 1.54 | always |
+| self-join of one second by symbol | 200,000 | 1.66, 1.92, 1.41 | twice |
+| percentile and distinct count in a `HOP` of five minutes | 200,000 | **2.71**, 1.86, 1.96 | always |
+| median of five minutes | 200,000 | 1.80, 1.37, 1.16 | no |
+| `HOP` by 10 ms | 200,000 | 1.26, 1.26, 1.34 | no |
+| backfill and its merge | 200,000 | **2.19**, 1.70, 1.78 | no |
+| high of five minutes | 400,000 | 1.56, 1.60, 1.32 | no |
+| the same with `'max-state'` | 400,000 | **2.26**, 1.27, 1.46 | no |
+
+**Three of 24 missed the 2 s,** all in the first run. They were not traced, but on a shared machine such peaks came from the plan change: a graph takes 0.25 s to build, and then the compiler takes one of the two cores. A merge also stops the
+primary for 0.7 s, and loaded its state in 0.75 s, of which 0.4 s copied 6 MB key by key. Only states up to 1 MiB are copied now. The committed time also stands still for about 0.4 s between a stop and its record, while the others' rows are committed.
+The high ran for 70 s on a shared machine within 1.3 s after its creation, until other load disturbed that run.
+
+In a profile of a saturated worker with mix 7, sampling and the [latency meter](latency-breakdown.md) had 0.13% of the CPU time, and the guards 0.08%. No comparison with and without them was timed.
+In the six saturated runs of the main job and the mixes in that entry, no query was isolated, and `CREATE QUERY` took at most 0.7 s.
 
 ## What remains
 
+- A join yields only between two event times, so the rows of one key and time are one call ([N267](bugs/N267-join-yields-between-times.md)).
 - An operator that more than eight queries share is never stopped, because each would resume in its own pass over the source.
 - A query whose cost is its output, and not its CPU time, is left to `'max-output-rate'`. One whose state evicts the pages of others is isolated only if its own operators take the time, and keeps its memory then.
 - A query that has merged or been replaced since the last checkpoint needs a restart.

@@ -14,4 +14,4 @@ All queries of a task commit in one transaction, so a refused write fails the ge
 
 Each trades a stall of seconds for a risk to exactly-once output.
 
-**Fix.** A refused or deleted topic now fails its query [within the generation](../failure-isolation.md#failing-a-query-without-a-restart). An operator that throws still restarts the dataflow.
+**Fix.** A refused or deleted topic now fails its query [within the generation](../failure-isolation.md#failing-a-query-without-a-restart). So does an operator of one query at a [limit](../query-isolation.md). Any other exception still restarts the dataflow.

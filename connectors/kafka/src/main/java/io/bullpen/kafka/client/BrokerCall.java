@@ -1,12 +1,12 @@
 package io.bullpen.kafka.client;
 
-import org.apache.kafka.common.requests.FetchRequest;
 import java.util.Objects;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,11 +47,13 @@ public final class BrokerCall {
     }
 
     /** Returns how long the request asks the broker to wait for records. */
-int getRequestedWaitMillis() {
-return request instanceof FetchRequest.SimpleBuilder fetch ? fetch.build(fetch.latestAllowedVersion()).maxWait() : 0;
-}
+    int getRequestedWaitMillis() {
+        return request instanceof FetchRequest.SimpleBuilder fetch
+                ? fetch.build(fetch.latestAllowedVersion()).maxWait()
+                : 0;
+    }
 
-int getConnectionIndex() {
+    int getConnectionIndex() {
         return connectionIndex;
     }
 

@@ -218,7 +218,11 @@ public final class BrokerClient implements AutoCloseable {
         for (BrokerCall call : waitingCalls) {
             if (call.isDone() || nowMillis - startMillis >= TIMEOUT_CHECK_MILLIS) {
                 health.getDelays()
-                        .recordWait(call.getAddress(), call.getRequest().apiKey(), nowMillis - startMillis - call.getRequestedWaitMillis(), nowMillis);
+                        .recordWait(
+                                call.getAddress(),
+                                call.getRequest().apiKey(),
+                                nowMillis - startMillis - call.getRequestedWaitMillis(),
+                                nowMillis);
             }
         }
         waitingCalls.removeIf(BrokerCall::isDone);

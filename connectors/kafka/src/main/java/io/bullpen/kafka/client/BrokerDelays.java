@@ -14,8 +14,6 @@ public final class BrokerDelays {
     private static final Set<ApiKeys> TIMED_REQUESTS = Set.of(ApiKeys.FETCH, ApiKeys.PRODUCE, ApiKeys.END_TXN);
     private static final int INTERVAL_MILLIS = 2500;
 
-    
-
     private Map<String, Long> current = new HashMap<>();
     private Map<String, Long> previous = Map.of();
     private long interval;
@@ -24,10 +22,7 @@ public final class BrokerDelays {
     synchronized void recordWait(String address, ApiKeys request, long waitMillis, long nowMillis) {
         if (TIMED_REQUESTS.contains(request)) {
             advanceInterval(nowMillis);
-            current.merge(
-                    address,
-                    Math.max(0, waitMillis),
-                    Math::max);
+            current.merge(address, Math.max(0, waitMillis), Math::max);
         }
     }
 

@@ -26,8 +26,8 @@ public record DataflowPerformance(DataflowProgress progress) {
      */
     private static final double COST_EXPONENT = 2.0 / 3;
 
-/** Rows become at most this many times cheaper, because decoding does not. */
-private static final double MAX_EFFICIENCY_GAIN = 2;
+    /** Rows become at most this many times cheaper, because decoding does not. */
+    private static final double MAX_EFFICIENCY_GAIN = 2;
 
     /** The fixed cost of the steps hides that of the rows below this load. */
     private static final double MIN_MEASURABLE_LOAD = 0.05;
@@ -83,7 +83,10 @@ private static final double MAX_EFFICIENCY_GAIN = 2;
         }
         return hasBacklog() && findMaximum(TaskPerformance::blockedShare) > 0.5
                 ? rate
-                : rate / Math.max(Math.pow(Math.min(1, load), 1 / COST_EXPONENT), Math.min(1, load) / MAX_EFFICIENCY_GAIN);
+                : rate
+                        / Math.max(
+                                Math.pow(Math.min(1, load), 1 / COST_EXPONENT),
+                                Math.min(1, load) / MAX_EFFICIENCY_GAIN);
     }
 
     public Optional<BrokerDelay> findSlowestBroker() {

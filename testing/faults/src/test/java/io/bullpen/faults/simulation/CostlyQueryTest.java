@@ -86,50 +86,56 @@ class CostlyQueryTest extends ClusterFixture implements ClusterInternals {
     }
 
     /** The join yields about 200 times for the burst, and each of those work items takes simulated time. */
-@Test
-void findsAQuadraticJoinByItself() {
-for (int index = 0; index < 10; index++) { execute("CREATE QUERY cheap_%d AS SELECT name FROM events WHERE name = 'k0'".formatted(index)); }
-execute("""
+    @Test
+    void findsAQuadraticJoinByItself() {
+        for (int index = 0; index < 10; index++) {
+            execute("CREATE QUERY cheap_%d AS SELECT name FROM events WHERE name = 'k0'".formatted(index));
+        }
+        execute("""
         CREATE QUERY pairs WITH ('admission' = 'force') AS SELECT l.name FROM events l JOIN events r
         ON r.event_time BETWEEN l.event_time - INTERVAL '1' SECOND AND l.event_time
         WHERE MOD(CHAR_LENGTH(l.name) * CHAR_LENGTH(r.name), 7) = 0
         """);
-runFeed(5000);
-cluster.getProcess("worker").getCpu().setActionMicros(6000);
-cluster.getProcess("second").getCpu().setActionMicros(6000);
+        runFeed(5000);
+        cluster.getProcess("worker").getCpu().setActionMicros(6000);
+        cluster.getProcess("second").getCpu().setActionMicros(6000);
 
-for (int index = 0; index < 14_000; index++) { appendEvent(index % 2, "burst", index / 100); }
-runFeed(5000);
+        for (int index = 0; index < 14_000; index++) {
+            appendEvent(index % 2, "burst", index / 100);
+        }
+        runFeed(5000);
 
-assertThat(getState("pairs")).isEqualTo("isolated");
-cluster.getProcess("worker").getCpu().setActionMicros(0);
-cluster.getProcess("second").getCpu().setActionMicros(0);
-runFeed(2000);
-assertThat(explainState("pairs")).contains("% of the time of late steps");
-assertOutputIsCurrent("totals");
-assertThat(getCatalog().failures()).hasSize(1);
-assertThat(getGenerationNumber()).isOne();
-}
+        assertThat(getState("pairs")).isEqualTo("isolated");
+        cluster.getProcess("worker").getCpu().setActionMicros(0);
+        cluster.getProcess("second").getCpu().setActionMicros(0);
+        runFeed(2000);
+        assertThat(explainState("pairs")).contains("% of the time of late steps");
+        assertOutputIsCurrent("totals");
+        assertThat(getCatalog().failures()).hasSize(1);
+        assertThat(getGenerationNumber()).isOne();
+    }
 
-@Test
-void failsAQueryAtTheLimitOfOneKeyWithoutARestart() {
-execute("""
+    @Test
+    void failsAQueryAtTheLimitOfOneKeyWithoutARestart() {
+        execute("""
         CREATE QUERY names WITH ('admission' = 'force') AS SELECT COUNT(DISTINCT name) AS name_count
         FROM SESSION(TABLE events, DESCRIPTOR(event_time), INTERVAL '1' MINUTE) GROUP BY window_start, window_end
         """);
-runFeed(3000);
+        runFeed(3000);
 
-for (int round = 0; round < 100 && !getState("names").equals("failed"); round++) {
-for (int index = 0; index < 20; index++) { appendEvent(index % 2, (round + " " + index + " ").repeat(10_000), 0); }
-runFeedWithCurrentOutput("totals", 100);
-}
+        for (int round = 0; round < 100 && !getState("names").equals("failed"); round++) {
+            for (int index = 0; index < 20; index++) {
+                appendEvent(index % 2, (round + " " + index + " ").repeat(10_000), 0);
+            }
+            runFeedWithCurrentOutput("totals", 100);
+        }
 
-assertThat(getState("names")).isEqualTo("failed");
-assertThat(explainState("names")).contains("the distinct values of one key");
-assertThat(getGenerationNumber()).isOne();
-}
+        assertThat(getState("names")).isEqualTo("failed");
+        assertThat(explainState("names")).contains("the distinct values of one key");
+        assertThat(getGenerationNumber()).isOne();
+    }
 
-@Test
+    @Test
     void neverStopsTheLastQuery() {
         isolateQuery("sums");
         runFeed(100);
