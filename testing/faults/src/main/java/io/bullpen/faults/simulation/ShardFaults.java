@@ -32,7 +32,11 @@ final class ShardFaults {
             cluster.startWorker("worker-shards-" + index, random.nextInt(1, 4));
         }
         var _ = cluster.executeStatement("ALTER TABLE events SET ('replicas' = '1')");
-        client.createQueries(random.nextInt(2, 7));
+        if (random.nextBoolean()) {
+// A stop or a return then keeps the number of shards.
+var _ = cluster.executeStatement("ALTER TABLE events SET ('parallelism' = '%d')".formatted(random.nextInt(2, 6)));
+}
+client.createQueries(random.nextInt(2, 7));
         remainingPhaseFaults = random.nextInt(4);
     }
 
@@ -43,10 +47,10 @@ final class ShardFaults {
         String worker = workers.get(random.nextInt(workers.size()));
         SimulatedProcess process = cluster.getProcess(worker);
         int durationMillis = random.nextInt(1, MAX_FAULT_MILLIS);
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(10)) {
             case 0, 1 -> process.kill();
             case 2 -> process.pause(2L * durationMillis);
-            case 3 -> cluster.stopNode(worker);
+            case 3, 7, 8 -> cluster.stopNode(worker);
             case 4 -> cluster.startWorker("worker-added-" + workers.size(), random.nextInt(1, 3));
             case 5 -> {
                 // The survivors have results that no writer has committed.
