@@ -204,6 +204,11 @@ public final class OperatorGraph implements TaskGraph {
     }
 
     @Override
+    public boolean hasSlices() {
+        return parts.plan().hasSlices();
+    }
+
+    @Override
     public TaskGraph rebuildGraph() {
         GraphParts rebuilt = new GraphBuilder(
                         parts.plan().getOriginalPlan(), parts.referenceRows(), parts.context(), parts)

@@ -99,6 +99,9 @@ public interface TaskGraph {
      */
     boolean reviseDivision(long threadWork, int threadCount);
 
+    /** Returns true if the shards keep state for each other that no checkpoint has, so that all of them must begin with the same step. */
+    boolean hasSlices();
+
     /** Is {@link #switchPlan} to the same plan. Other shards need not do the same. */
     TaskGraph rebuildGraph();
 

@@ -135,9 +135,12 @@ public final class StepRunner {
         }
     }
 
-    /** Follows the end of the scope. It adds the running stages to the log, on {@code thread}, unless the plan is about to change. */
+    /** Follows the end of the scope. It adds the running stages to the log, on {@code thread}, unless the plan has slices or is about to change. */
     public CompletableFuture<Optional<SuspendedGraph>> suspendGraph(Executor thread) {
-        if (!graphs.isCurrent() || lastPlanChangeStep > finishedStep || store.hasQueryStates()) {
+        if (!graphs.isCurrent()
+                || getGraph().hasSlices()
+                || lastPlanChangeStep > finishedStep
+                || store.hasQueryStates()) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         List<CompletableFuture<?>> running = new ArrayList<>();

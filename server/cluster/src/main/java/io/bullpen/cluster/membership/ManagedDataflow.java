@@ -225,7 +225,7 @@ final class ManagedDataflow {
             backoff.onRunning(checkpointed, term.getElapsedMillis());
         }
         SlotAllocator slots = allocator.get();
-        if (mover.appliesTo(dataflow, active, slots)) {
+        if (mover.appliesTo(catalog, dataflow, active, slots)) {
             if (!mover.pollSwitch(catalog, dataflow, active, status, slots)) {
                 return List.of();
             }

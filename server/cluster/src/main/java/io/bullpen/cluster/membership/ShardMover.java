@@ -12,6 +12,7 @@ import io.bullpen.data.SaturatingMath;
 import io.bullpen.dataflow.protocol.ShardMove;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.environment.Scope;
+import io.bullpen.plan.physical.Strategy;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -66,16 +67,24 @@ final class ShardMover {
     }
 
     /** Returns true if {@code active} needs other workers, but the same shards. Otherwise the current move ends. */
-    boolean appliesTo(DataflowEntry dataflow, Generation active, SlotAllocator allocator) {
+    boolean appliesTo(Catalog catalog, DataflowEntry dataflow, Generation active, SlotAllocator allocator) {
         boolean applies = dataflow.primary()
                 && active.standbys().isEmpty()
                 && active.replication().replicas().isEmpty()
                 && allocator.getShardCount() == active.countShards()
-                && !allocator.isWellPlaced(active);
+                && !allocator.isWellPlaced(active)
+                && !hasSlices(catalog, dataflow);
         if (!applies) {
             endMove();
         }
         return applies;
+    }
+
+    /** No shard of such a plan can be resumed, so it moves as a whole. */
+    private static boolean hasSlices(Catalog catalog, DataflowEntry dataflow) {
+        return !catalog.getPlan(dataflow.id()).getLatest().choices().keySplits().isEmpty()
+                || catalog.listQueries(dataflow.id()).stream()
+                        .anyMatch(entry -> entry.query().strategy() == Strategy.TIME);
     }
 
     void onStatus(NodeMessage.MoveStatus status) {

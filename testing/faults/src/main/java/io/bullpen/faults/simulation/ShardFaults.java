@@ -33,10 +33,11 @@ final class ShardFaults {
         }
         var _ = cluster.executeStatement("ALTER TABLE events SET ('replicas' = '1')");
         if (random.nextBoolean()) {
-// A stop or a return then keeps the number of shards.
-var _ = cluster.executeStatement("ALTER TABLE events SET ('parallelism' = '%d')".formatted(random.nextInt(2, 6)));
-}
-client.createQueries(random.nextInt(2, 7));
+            // A stop or a return then keeps the number of shards.
+            var _ = cluster.executeStatement(
+                    "ALTER TABLE events SET ('parallelism' = '%d')".formatted(random.nextInt(2, 6)));
+        }
+        client.createQueries(random.nextInt(2, 7));
         remainingPhaseFaults = random.nextInt(4);
     }
 

@@ -26,7 +26,10 @@ class ScenarioTest {
         assertThat(total.planChangeCount()).isGreaterThan(150);
         assertThat(total.rowCount()).isGreaterThan(30_000);
         // The seeds of the next test aim at moves.
-assertThat(EnumSet.complementOf(EnumSet.of(Feature.MOVED_SHARDS))).allSatisfy(feature -> assertThat(total.seedCounts().getOrDefault(feature, 0L)).as(feature.name()).isGreaterThan(3));
+        assertThat(EnumSet.complementOf(EnumSet.of(Feature.MOVED_SHARDS)))
+                .allSatisfy(feature -> assertThat(total.seedCounts().getOrDefault(feature, 0L))
+                        .as(feature.name())
+                        .isGreaterThan(3));
     }
 
     @Test
@@ -39,7 +42,7 @@ assertThat(EnumSet.complementOf(EnumSet.of(Feature.MOVED_SHARDS))).allSatisfy(fe
 
         assertThat(total.seedCounts().get(Feature.RESTORED_BESIDE_RESUMED_SHARDS))
                 .isGreaterThan(5);
-assertThat(total.seedCounts().get(Feature.MOVED_SHARDS)).isPositive();
+        assertThat(total.seedCounts().get(Feature.MOVED_SHARDS)).isPositive();
     }
 
     @ParameterizedTest

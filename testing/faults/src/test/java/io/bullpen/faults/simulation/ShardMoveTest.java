@@ -129,6 +129,26 @@ class ShardMoveTest extends ClusterFixture implements ClusterInternals {
         assertOutputEqualsReference();
     }
 
+    /** A shard keeps the running state of other shards' keys, which no checkpoint has. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumesNoShardOfAPlanWithTimeSlices(boolean killed) {
+        execute(
+                "CREATE QUERY sliced WITH ('partitioning' = 'time') AS SELECT name, COUNT(*) OVER (PARTITION BY name ORDER BY event_time ROWS 500 PRECEDING) AS total FROM events");
+        runKeys(8000);
+
+        if (killed) {
+            cluster.getProcess("second").kill();
+        } else {
+            cluster.stopNode("second");
+        }
+        runKeys(10_000);
+
+        assertOutputEqualsReference();
+        assertThat(listOwners()).doesNotContain("second");
+        assertThat(getGeneration().recovery().resumption()).isNull();
+    }
+
     /** Appends events with 20 keys, so that every shard has state. */
     private void runKeys(int durationMillis) {
         for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
