@@ -345,7 +345,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | K29 | Garbage with ever new registry IDs holds the watermark and grows the catalog | partly fixed | `SchemaEvolutionTest.keepsUpWithRecordsOfEverNewSchemaIdsInABoundedCatalog`; expected failure `keepsUpWithEverNewSchemaIdsWithoutAListing` | [K29-ever-new-schema-ids](bugs/K29-ever-new-schema-ids.md) |
 | K30 | Statements queue behind slow holds, and a creation defers the start of another table | partly fixed | `QueryStartTest.startsADataflowDuringASlowCreationOnAnotherTable`; expected failure `completesConcurrentStatementsWithinThreeSlowCommits` | [K30-statements-wait-for-holds](bugs/K30-statements-wait-for-holds.md) |
 | K31 | Unexplained stalls after broker faults, and recoveries without a fault | open | none; it did not repeat | [K31-unexplained-stalls](bugs/K31-unexplained-stalls.md) |
-| K32 | Buffers and key caches lie outside the memory account, so a query can exhaust the heap | partly fixed | `KeyCacheTest`; expected failure `SmallHeapTest.runs289QueriesOnAKeyOfHighCardinality`, with `-Dstress=true`, and the intermittent `keepsFourTimesTheHeapsInStateThroughAKill` and `failsOnlyTheQueryThatExhaustsTheHeap` | [K32-unreserved-buffers](bugs/K32-unreserved-buffers.md) |
+| K32 | Buffers and key caches lie outside the memory account, so a query can exhaust the heap | partly fixed | `KeyCacheTest`, `SmallHeapTest.runs289QueriesOnAKeyOfHighCardinality` with `-Dstress=true`; the intermittent expected failures `keepsFourTimesTheHeapsInStateThroughAKill` and `failsOnlyTheQueryThatExhaustsTheHeap` | [K32-unreserved-buffers](bugs/K32-unreserved-buffers.md) |
 | K32a | Many queries that exhaust the memory together keep restarting their dataflow | fixed | `MemoryLimitTest.stopsManyQueriesInFewRestartsIfTheyExhaustTheMemoryTogether` | [K32a-exhaustion-restarts-without-end](bugs/K32a-exhaustion-restarts-without-end.md) |
 | K33 | One step or one group can exceed the memory, which fails a valid query | open | expected failure `MemoryLimitTest.countsMoreDistinctValuesInOneGroupThanFitTheMemory` | [K33-unbounded-step](bugs/K33-unbounded-step.md) |
 | K34 | A leader change before an upgrade from 0.1.0 looks like a truncation | cannot happen | `TruncationGuardTest.acceptsAnEpochThatTheFirstReleaseUsedWithoutStoringIt` | [K34-upgrade-looks-like-truncation](bugs/K34-upgrade-looks-like-truncation.md) |
@@ -431,6 +431,6 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 - Seen: a time range on `COALESCE` of a `FULL JOIN`'s window ends is refused with internal names in the message. `USING` works.
 - Seen: a view over a reference table cannot be joined or used in `IN`.
 - Seen: `bench --preload` sometimes reports two generations without a fault.
-- Seen once each: the heap was exhausted and a task stopped, with four threads and `--worker-heap 600m` (61 queries of mix 88011 at 50,000 events/s) or `800m` (many keys at 8,000 events/s). Both recovered with equal output. Probably K32.
+- Seen once each: the heap was exhausted and a task stopped, with four threads and `--worker-heap 600m` (61 queries of mix 88011 at 50,000 events/s) or `800m` (many keys at 8,000 events/s). Both recovered with equal output. The first was K32, and [no longer occurs](state-at-scale.md#small-heaps) in one run; the second was not repeated after that change.
 - Seen once: a single-row `INSERT ... ON CONFLICT` took 20 s on saturated cores, while standbys were added and removed. Possibly K30.
 - Seen: the reference evaluates a table join before a `WHERE` on the stream, so `verify` did not finish 376,000 rows with about 500 matches each in 8 minutes. Filtering in a subquery avoids it.

@@ -73,6 +73,24 @@ With four threads and 600 MB, 61 queries of mix 88011 exhausted the heap twice i
 
 The same case then ran for 120 s without exhaustion, and caught up to a delay of 1.3 s. It had four idle cores, and the first run three busy ones.
 
+## The stress cases
+
+One run each on an idle machine, at 3e2de170, and `many-groups` at 58fcdf2c. The delay is sampled twice a second, from the end of the warm-up on, and is that beyond a long lateness.
+
+| case | highest delay, s | after a fault |
+| --- | --- | --- |
+| `range-frame`, for 160 s | 1.2 | |
+| `long-hop`, on three shared cores | 0.9 | |
+| `long-frames` | 1.2, also while a worker is added | 5.0 s after the kill, and normal within 15 s |
+| `long-lateness`, 10 s at 1M events/s | 0.9 | |
+| `long-lateness`, 60 s | 0.8 | 18 s after the kill, for reading those 60 s again |
+| `large-state` | 1.4 | 20.5 s after the kill, and normal after 35 s; it was 47 s |
+| `many-groups` | 1.1, but 2.2 for the bars and 2.6 for the distinct symbols by venue | |
+
+A kill of the only worker cannot stay within 2 s: its restart takes 4 s. In `large-state`, a cold JVM on two cores then needs about 7 s to restore, a third of it for compiling, and replays at two to three times the feed's rate.
+The distinct symbols spent a fifth of their time in cache misses while interning decoded sets, and 15% renumbering values that were all in use. Without both, one run peaked at 1.6 s.
+The bars emit 4.6M rows at one instant with two threads, and peaked at 2.2, 2.5 and, on a busy machine, 3.8 s.
+
 ## Changes of a reference table
 
 A table of 2M rows took 476, 723 and 1,336 single-row updates a second from 4, 8 and 16 clients, with the whole cluster on four cores and a delay of at most 1.1 s. The target is 1,000 from several.

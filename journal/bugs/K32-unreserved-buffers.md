@@ -1,7 +1,7 @@
 # K32: Buffers and key caches lie outside the memory account, so a query can exhaust the heap
 
 - State: partly fixed
-- Test: `KeyCacheTest`; expected failure `SmallHeapTest.runs289QueriesOnAKeyOfHighCardinality`, with `-Dstress=true`, and the intermittent `keepsFourTimesTheHeapsInStateThroughAKill` and `failsOnlyTheQueryThatExhaustsTheHeap`
+- Test: `KeyCacheTest`, `SmallHeapTest.runs289QueriesOnAKeyOfHighCardinality` with `-Dstress=true`; the intermittent expected failures `keepsFourTimesTheHeapsInStateThroughAKill` and `failsOnlyTheQueryThatExhaustsTheHeap`
 - Found by: the project's own record
 
 The account now includes the key caches and arrays of sorters, and the reordered copies of received columns. A sorter could cache 64 MB of keys, whatever the heap; the caches of a task
@@ -23,5 +23,9 @@ Each test of `KeyCacheTest` fails without its part of the change: one if the acc
 `failsOnlyTheQueryThatExhaustsTheHeap` failed once in CI, at f34c1463: one of its two workers had exited, probably for an `OutOfMemoryError` outside the query's task. `verify` still accepted the other queries' output, but the test took 637 s.
 The nodes' logs were deleted, so neither is explained, and no fix was tried. The test keeps its assertions, and is an intermittent expected failure only for a worker's exit.
 
-Since state and key tables are in native pages, the figures above overstate the heap; the two stress tests were not repeated. With work items on other threads, a status sample could see the freed reserve while the greedy operator was still
+Since state and key tables are in native pages, the figures above overstate the heap. With work items on other threads, a status sample could see the freed reserve while the greedy operator was still
 running. It stopped the task without naming a query, in every generation. A sample now checks the heap only between steps. Two work items of one shard can still race in that way.
+
+The pools of free buffers now [empty when the heap is short](../state-at-scale.md#small-heaps). The 289 queries on 60,000 keys passed in one run, so that test is no longer an expected failure, and
+its easier variant is gone. Shared keys had made the state of the test with a kill smaller than four heaps, so its keys now have 640 bytes in place of 400. It verified, but the survivor exhausted its heap three times.
+A dump afterwards had 110 MB live in an old generation of 128 MB, of which 17 MB were two decompressed batches.

@@ -195,21 +195,10 @@ class SmallHeapTest {
 
     @Test
     @Stress
-    @ExpectedFailure(bug = "K32", message = "stopped queries")
     void runs289QueriesOnAKeyOfHighCardinality() throws Exception {
-        run289Queries(HEAP_MEBIBYTES, 60_000);
-    }
-
-    @Test
-    @Stress
-    void runs289QueriesOnHalfTheKeysWithThreeTimesTheHeap() throws Exception {
-        run289Queries(3 * HEAP_MEBIBYTES, 30_000);
-    }
-
-    private void run289Queries(int heapMebibytes, int keyCount) throws Exception {
-        startCluster(heapMebibytes);
+        startCluster(HEAP_MEBIBYTES);
         createQueries(289, index -> TEMPLATES.get(index % 2 == 0 ? 2 : 4));
-        appendRows(keyCount, 10);
+        appendRows(60_000, 10);
         awaitCommit("unrelated", SmallHeapTest::assertNoQueryIsStopped);
         assertThat(sumMetric("bullpen_task_paged_bytes")).isPositive();
         finishDayAndVerify("--sample-queries=20");
@@ -235,7 +224,7 @@ class SmallHeapTest {
         createQueries(2, index -> TEMPLATES.get(index == 0 ? 2 : 4));
         long heapBytes = (long) workers.size() * (HEAP_MEBIBYTES << 20);
         int keyCount = (int) (2 * heapBytes / 400);
-        appendRows(keyCount, 400);
+        appendRows(keyCount, 640);
         awaitCommit("unrelated");
         assertThat(sumMetric("bullpen_task_state_bytes")).isGreaterThan(4 * heapBytes);
 
@@ -243,7 +232,7 @@ class SmallHeapTest {
         workers.getFirst().onExit().join();
         workers = workers.subList(1, 2);
 
-        appendRows(100_000, 400, id -> Math.floorMod(Hashing.mixWord(id), keyCount));
+        appendRows(100_000, 640, id -> Math.floorMod(Hashing.mixWord(id), keyCount));
         awaitCommit("unrelated");
         finishDayAndVerify(verifyOptions);
         assertNoQueryIsStopped();
