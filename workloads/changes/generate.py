@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes the workload of changing results: trades, quotes, 1,000 funds of 500 holdings, and a file per query."""
+"""Writes two workloads of changing results, with a file per query: quotes/, and trades/ with 1,000 funds of 500 holdings."""
 
 import argparse
 import random
@@ -63,13 +63,21 @@ def write_holdings(path):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
-    directory = parser.parse_args().output_directory
-    directory.mkdir(parents=True, exist_ok=True)
-    shutil.copy(WORKLOADS / "symbols.csv", directory)
-    (directory / "schema.sql").write_text((WORKLOADS / "quotes/schema.sql").read_text() + HOLDINGS_TABLE)
-    write_holdings(directory / "holdings.csv")
+    output_directory = parser.parse_args().output_directory
+    # The streams of one schema share --rate, so the queries on trades get a schema without quotes.
+    schemas = {
+        "quotes": (WORKLOADS / "quotes/schema.sql").read_text(),
+        "trades": (WORKLOADS / "schema.sql").read_text() + HOLDINGS_TABLE,
+    }
+    for stream, schema in schemas.items():
+        directory = output_directory / stream
+        directory.mkdir(parents=True, exist_ok=True)
+        shutil.copy(WORKLOADS / "symbols.csv", directory)
+        (directory / "schema.sql").write_text(schema)
+    write_holdings(output_directory / "trades/holdings.csv")
     for name, query in QUERIES.items():
-        (directory / f"{name}.sql").write_text(f"CREATE QUERY {name} AS{query};\n")
+        stream = "quotes" if "TABLE quotes" in query else "trades"
+        (output_directory / stream / f"{name}.sql").write_text(f"CREATE QUERY {name} AS{query};\n")
 
 
 if __name__ == "__main__":
