@@ -65,7 +65,7 @@ One file per design decision, with the options, their measurements and the wrong
 - [Where positions and checkpoints are recorded, and who reads them](positions-and-generations.md)
 - [Standbys](standbys.md)
 - [Slow workers](slow-workers.md)
-- [The shard map and the takeover of one shard](shard-map.md)
+- [Shards that stay, and shards that move](shard-map.md)
 - [How many tasks a dataflow gets](parallelism.md)
 - [From one machine to 200 and 1,000 nodes](scale.md)
 - [Keeping one failure from stopping everything](failure-isolation.md)

@@ -1,37 +1,67 @@
-# The shard map and the takeover of one shard
-
-**No shard moves alone yet.** Its [prerequisites](#what-exists) exist, except retained chunks, and `ShardTakeoverTest` checks its protocol.
+# Shards that stay, and shards that move
 
 ## Problem
 
-The unit of failure and of placement is the whole dataflow. A [slow worker](slow-workers.md) therefore costs a whole second copy: with a standby, the delay peaks at
-1.5 s, and the healthy half of the old copy is thrown away. Without one it peaks at 5.4 s, and every task restores its state although three quarters of them did not move.
-After either, there is no standby until all state has been read again. With gigabytes of state that is minutes.
+The unit of failure and of placement was the whole dataflow. Without a standby, a kill at 2M events/s peaked at 7.5 s, and every task restored its state although most of them did not move.
+A graceful stop started a second copy of all state. This is the timeline of a small recovery before this work: 60,000 events/s, with all processes on three cores.
 
-## The map
-
-One catalog record per dataflow replaces `Generation.tasks` and `standbys`:
-
-| field | meaning |
+| phase | seconds |
 | --- | --- |
-| `version` | increases with every change |
-| per shard: `copies` | the workers that compute it. The first is its **owner**, and the others are replicas. |
-| per writer: `worker`, `epoch`, `positions` | who commits a set of output partitions, under which transactional ID, and from where |
-| `sequencer`: `worker`, `epoch` | who announces steps and commits checkpoints |
+| until the leader declares the loss | 1.0 |
+| fence, positions and activation | 0.2 |
+| graphs and restore | 1.2 |
+| replay of 9.5 s, since the last checkpoint | 3.2 |
 
-The number of shards is fixed when the dataflow is created. Keys reach shards by the plan alone, and source partitions are placed like shards. A step names the map version that it
-assumes, as it names the catalog version today. So all senders change their destinations at the same step boundary.
+## Options
 
-## A takeover
+| option | outcome |
+| --- | --- |
+| A map that is versioned inside one generation, with a fence per writer | Used for replicas, which need the shortest switch. For moves it would repeat links, positions and the leader's failure for every change of the task count. |
+| **The generation number is the map's version, and shards outlive generations** | Chosen. Fencing, positions, holds and the sinks did not change. A change costs 0.06 to 0.13 s in the leader, and new writers and readers in all tasks. |
+| A moved shard restores a last checkpoint during the switch | Not built. The upload, the graph and the missing pages would all be in the pause, so it grows with the state. |
+| **A follower**, to which the owner forwards the inputs | Chosen for planned moves. One link and no change in the senders. It cannot outrun a slow owner. |
 
-A failure, a slow worker and a change of size are the same four actions. They differ only in how long the first precedes the others.
+An earlier prototype of the second option kept its log on the heap, and resumed output in 3.17 and 2.37 s against 4.26 and 4.18, at 120,000 events/s. Its code was not kept.
 
-1. **Add a replica.** It restores the last checkpoint, and asks the sequencer for the step ends and the senders for the chunks since then. It holds its output.
-2. **Fence** the writers, and the sequencer if it moves, of the old owner. No other writer is touched.
-3. **Read** their positions, and the last checkpoint.
-4. **Record** the version in which the replica is the owner, with those positions. It drops its held steps up to them.
+## Failures
 
-The other shards keep their state, and wait at most for chunks. These rules make that right:
+The idea is memoization. The next generation repeats the steps since the checkpoint, under their numbers, and a resumed shard answers each stage that it has run from its `StageLog`.
+So the survivors need no common step: each is simply ahead by another amount.
+
+- **The leader decides.** Stopped tasks report their steps and shards while it fences, so no round is added, and the catalog has the result. Tasks do not negotiate.
+- **Messages within a worker** go by reference and are not logged, because both ends are lost together. A report names the last such step per receiver, and the planner refuses to separate the two before it.
+- **Results** for another worker's writer are copied until all tasks have committed them. Those for the own writer are only lent to the sink. One limit for both would let a blocked writer fill every shard's log.
+- **Readers are not kept.** New ones begin at the last logged replay point below the committed read position, and drop the rows that the shard has. So side outputs, leader epochs and truncation work as in any recovery.
+- **An unfinished checkpoint** is repeated as a plain cut. Its page files that were not stored are retired, so the next checkpoint writes them again.
+- **A change of the plan** since the checkpoint restores all shards. A change of a reference table does not, because it is recorded above every announced step.
+- **Detection.** An exit closes the leader's link and a peer's. Both together now count at once: 0.02 s, where the confirmation took 0.5 s.
+
+## Planned moves
+
+The catalog does not record a move. The leader repeats a request every 0.2 s, and a move ends when that stops. Nothing depends on a follower until a `Resumption` names it, and one that lags is
+only a resumed shard with more steps to repeat. The leader's status pins the follower's checkpoint for the sweeper and the catalog, so the moved shard keeps naming its files.
+
+The shards of a slow worker are restored as after a failure, because a follower would get its input at that worker's speed.
+
+## Mistakes that the simulation found
+
+| mistake | symptom |
+| --- | --- |
+| A restored shard built a later graph from an old catalog, which was meant only for its first | frames that the receiver could not decode, in 1 of 150 seeds |
+| A dataflow without new records switched at once, and left the shards without a ready follower where they were | a new generation every second, so a long replay never ended, in 2 of about 130 seeds |
+| The leader waited for the report of the worker that was exiting | a pause of 2 s at each graceful stop |
+| Results waited for their commit interval and then for the switch | gaps above 1 s. Tasks now commit every step once the followers are current. |
+
+## A wrong answer that it did not find
+
+With split keys or time slices, a combiner keeps a copy of another shard's key, and an `ASOF` join broadcasts one. Both are sent only in a graph's first step, and no checkpoint has them.
+A shard that was restored beside resumed ones lacked them. Hundreds of seeds passed, half of them with split keys; the work on replicas met the same cause, and a test with a frame of 500 rows then showed wrong counts.
+Such a plan now resumes no shard, and moves through a standby.
+
+## The search
+
+`ShardTakeoverTest` searches a model with two shards that send chunks to each other, one output partition for each, and replaced copies that run on for good. It checks that no row is missing or repeated,
+and that from every state the live copies alone can commit everything. It assumes that a chunk depends only on its identity, which a third of `GraphDriver`'s runs check.
 
 | rule | without it, the search finds | actions |
 | --- | --- | --- |
@@ -44,14 +74,6 @@ The other shards keep their state, and wait at most for chunks. These rules make
 | A copy whose chunks were discarded restores the newer checkpoint. The old owner's files and commits can complete one after the replica has started. | a deadlock | 9 |
 | A sequencer commits only checkpoints at its own step ends. One that its predecessor opened is abandoned. | a deadlock: the checkpoint lies inside a step of the new sequencer | 20 |
 
-I had not seen the last rule. The search found it only with three event times and two takeovers. The seventh replaces my first idea, that the map pins the replica's checkpoint: every sender
-would have had to confirm the pin before the leader read that checkpoint, which adds a round to every failure.
-
-## The search
-
-The model has two shards that send chunks to each other, one output partition for each, and replaced copies that run on for good. Any copy's chunk may be used, so it covers replicas
-whose first complete copy wins. It checks that no row is missing or repeated, and that from every state the live copies alone can commit everything.
-
 | event times | takeovers | states | time | in the test |
 | --- | --- | --- | --- | --- |
 | 2 | 2 | 125,656 | 1 s | yes, also with each of the first seven rules removed |
@@ -59,49 +81,27 @@ whose first complete copy wins. It checks that no row is missing or repeated, an
 | 3 | 2 | 2,286,795 | 14 s | no: it needs gigabytes |
 | 2 | 3 | 3,205,339 | 23 s | no |
 
-It **assumes** that a chunk depends only on its identity. It makes the new sequencer's collection one atomic action, has one replica at a time and one exchange, and omits the leader's own failure, side outputs,
-cuts and memory limits. The simulation must cover those.
+A resumption fences all writers, so it meets the rules as a recovery does, and by repeating the longest journal. The model omits the leader's failure, side outputs, cuts and memory limits, which the simulation covers.
 
-## What exists
+## Measurements
 
-| prerequisite | where |
-| --- | --- |
-| A shard as a unit, with its readers, graph, pages and state files | `Shard`, `CheckpointStore`. `ShardMap` gives each shard's task, and its users assume no ranges. |
-| Deterministic chunks | A third of `GraphDriver`'s runs have two replicas with different memory, batches and divisions. Each remote message, output and restored file comes from either. |
-| A writer per worker, with epochs inside a generation | `WriterEpochs`, `TransactionalSink.tryStartEpoch`. [Topic isolation](failure-isolation.md) replaces the writers of running tasks with them. |
-| A constant number of shards across a loss | `SlotAllocator.canKeepShards`, if they divide evenly enough |
+Each is **one run** of the first build with followers: three workers of two threads, six shards and one copy, at 300,000 events/s, with the broker and the clients on the same eight cores.
+The sampled output equals the reference. The old build was not run beside it. Between the events, the highest latency of a second is 0.5 to 0.9 s.
 
-## Where a recovery's time goes
+| event | `standard.sql`: highest latency, longest gap | four queries on 5 million symbols | time to prepare the move |
+| --- | --- | --- | --- |
+| SIGTERM | 1.25 s, 1.0 s | 1.15 s, 0.55 s | 8 s; 11 s |
+| the worker returns | 1.6 s, 1.3 s | 1.3 s, 0.6 s | 10 s; 16 s |
+| SIGKILL | 1.2 s, 0.7 s | **5.1 s, 3.6 s**, for a kill 0.7 s after the previous move | |
 
-Without a standby, a kill at 2M events/s peaked at 7.5 s, on 32 idle vCPUs with three workers of four threads. This is the timeline of a small one: 60,000 events/s, with all processes on three cores.
+From the exit to the activation took 0.08 s. **2M events/s and 20 GB of state are not measured**: `scripts/measure-targets rescale` has these three events, but its one run caused none, because it read
+columns of `SHOW QUERIES` by position. It now reads them by name.
 
-| phase | seconds | does a lone shard's takeover shorten it? |
-| --- | --- | --- |
-| until the leader declares the loss | 1.0 | no |
-| fence, positions and activation | 0.2 | a little |
-| graphs and restore, here onto another number of shards | 1.2 | no: the new copy needs them too |
-| replay of 9.5 s, since the last checkpoint | 3.2 | yes, by the share of the shards that survive, if the lost ones are spread over all threads |
+## What stands in the way
 
-So moves alone will not reach 3 s under load. They need lasting replicas, or a checkpoint interval that follows the replay time.
-
-## Plan
-
-Each step leaves main passing, and enters the simulation with a `Feature` of its own.
-
-1. **Store the map.** Add `movedShards` (shard to task, default empty) to `Generation`, and apply it in `ShardMap`. Let a position record name its writer's shards: `RecoveryReader` derives them from the slots,
-   which is wrong once they change under one number. Let `SlotAllocator` keep a surviving worker's shards where they are. No behavior changes yet.
-2. **Keep pages across generations.** A restarted shard that stays on its worker takes the pages of its last checkpoint from the old `PageStore`, instead of fetching them.
-3. **Planned moves.** Use a new generation number as the map's version, so that links, fencing, `OutputPositions` and the leader's failure work as they do. What changes is that `Worker` hands the `ShardActor`s that stay to
-   the new `RunningTask`, at a checkpoint step that the old sequencer announces as its last. Moved shards restore that checkpoint, and the others wait for their first chunks. This needs no retention and no replay.
-   The sequencer stays with shard 0. Add a state to `GenerationState`, and test it with cuts, suspensions and a failure in each phase.
-4. **Retain chunks.** `StageExchange` keeps the encoded bundles for other workers, by both ends of their step, in pages of the memory account, until a later checkpoint is complete. They are 1 to 5 GB per 5 s at 2M events/s,
-   over all workers. Chunks between the shards of one worker are lost together, and need none. Every task keeps the step ends for as long.
-5. **Failures.** The survivors keep their shards, and the new sequencer follows the rules above. The lost shards replay those step ends: they read their own source partitions, get the survivors' retained chunks, and drop
-   what they would send to a survivor that has finished the step. Survivors finish different steps, so each reports its last per stage. Fall back to a whole restart across a cut, or if chunks are missing.
-6. **Lasting replicas.** Senders address every copy of a shard, and the first complete bundle wins. `StandbySink`, `StepPublisher` and the following `SequencerRole` become the replica's held output and the request for step ends.
-   `StandbyPolicy` becomes one function from the map, the workers' speeds and their zones to the next version. A dataflow that outgrows one copy then gives half of its shards to the other, without a restart.
-
-## Open
-
-- A failure without a replica replays up to one checkpoint interval on one worker, at the speed of that worker alone. Spreading its shards over all survivors divides that time.
-- Whether lasting replicas beat moving shards. The detector needs 0.5 s and a takeover 0.13 s, so a pause under 0.5 s is paid in full today. Only the first complete copy hides those.
+- **Plans with split keys or time slices restore all shards.** The owners would have to send those copies again after every checkpoint, which needs the stages to drain there, and for time slices is all state.
+- **A change of the number of shards still copies all state**, through a standby. A count that also suits twice the workers needs two shards per thread from the start, whose smaller tiles cost every event. Splitting one shard's files is not built.
+- **A failure replays up to one checkpoint interval** for the lost shards, and that interval grows with the state. The replay also encodes results that are then dropped.
+- **A slow worker** counts as slow only after 1 to 2 s, and the restore follows that.
+- **The first checkpoint interval after a plan change** has no resumption.
+- Slots beyond two shards per thread, or an uneven remainder, divide the keys again after the recovery.

@@ -1,10 +1,13 @@
 package io.bullpen.dataflow.task;
 
+import io.bullpen.catalog.ArrivalBound;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Checkpoint;
+import io.bullpen.catalog.ClockLead;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.dataflow.checkpoint.CheckpointTimer;
 import io.bullpen.dataflow.graph.edge.StageMessage;
 import io.bullpen.dataflow.host.TaskHost;
@@ -21,6 +24,7 @@ import io.bullpen.dataflow.sink.ReaderSink;
 import io.bullpen.dataflow.step.FollowedSteps;
 import io.bullpen.dataflow.step.StepRecorder;
 import io.bullpen.environment.Scheduler;
+import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.environment.log.ReadPosition;
 import io.bullpen.environment.log.RecordChunk;
 import java.util.List;
@@ -28,6 +32,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,7 +118,7 @@ public final class ShardFollower extends ShardHolder {
             catalog = next;
             if (running) {
                 actor.execute(shard -> {
-                    checkAdvances(shard, previous, next);
+                    checkReaders(shard, previous, next);
                     shard.onCatalog(next);
                 });
             }
@@ -168,19 +174,54 @@ public final class ShardFollower extends ShardHolder {
                 });
     }
 
-    /** No statement holds a follower's readers, so they may have passed the offset at which it raises a watermark. */
-    private void checkAdvances(Shard shard, Catalog previous, Catalog next) {
+    /** The leader does not hold a follower's readers, so they may have passed a record about which it has just decided. */
+    private static void checkReaders(Shard shard, Catalog previous, Catalog next) {
         for (TaskStatus.PartitionStatus reader : shard.listPartitions()) {
-            for (SourcePoint advance : next.getStream(reader.table()).advances()) {
-                if (advance.partition() == reader.partition()
-                        && advance.offset() < reader.nextOffset()
-                        && !previous.getStream(reader.table()).advances().contains(advance)) {
-                    throw new IllegalStateException(
-                            "its reader has passed offset %d of partition %d, where the watermark was raised"
-                                    .formatted(advance.offset(), advance.partition()));
-                }
+            long offset = findFirstChangedOffset(
+                    previous.getStream(reader.table()), next.getStream(reader.table()), reader.partition());
+            if (offset < reader.nextOffset()) {
+                throw new IllegalStateException(
+                        "its reader has passed offset %d of partition %d, from which the catalog has changed"
+                                .formatted(offset, reader.partition()));
             }
         }
+    }
+
+    /** Returns the lowest offset with a new advance, clock lead or arrival bound, or {@code Long.MAX_VALUE}. */
+    private static long findFirstChangedOffset(StreamEntry previous, StreamEntry next, int partition) {
+        LongStream.Builder offsets = LongStream.builder();
+        next.advances().stream()
+                .filter(advance ->
+                        advance.partition() == partition && !previous.advances().contains(advance))
+                .forEach(advance -> offsets.add(advance.offset()));
+        for (ClockLead lead : next.listClockLeads()) {
+            if (lead.partition() == partition) {
+                offsets.add(findFirstNewOffset(
+                        lead.offsets(),
+                        previous.listClockLeads().stream()
+                                .filter(known ->
+                                        known.partition() == partition && known.leadNanos() == lead.leadNanos())
+                                .map(ClockLead::offsets)));
+            }
+        }
+        for (ArrivalBound bound : next.arrivalBounds()) {
+            if (bound.partition() == partition) {
+                offsets.add(findFirstNewOffset(
+                        bound.offsets(),
+                        previous.arrivalBounds().stream()
+                                .filter(known -> known.partition() == partition)
+                                .map(ArrivalBound::offsets)));
+            }
+        }
+        return offsets.build().min().orElse(Long.MAX_VALUE);
+    }
+
+    /** Returns where {@code range} exceeds the {@code known} one in which it starts, or {@code Long.MAX_VALUE} if it does not. */
+    private static long findFirstNewOffset(OffsetRange range, Stream<OffsetRange> known) {
+        long offset = known.filter(earlier -> earlier.start() <= range.start())
+                .mapToLong(OffsetRange::end)
+                .reduce(range.start(), Math::max);
+        return offset < range.end() ? offset : Long.MAX_VALUE;
     }
 
     private final class Receiver implements FollowedSteps.Receiver {
