@@ -97,6 +97,46 @@ class StateFreezerTest {
         }
     }
 
+    /** Most restores fall into a pass over the unchanged records, and the journal goes through many. */
+    @Test
+    void restoresALargeTableWhileItsJournalIsReplaced() {
+        int idCount = 20_000;
+        Random random = new Random(1);
+        long[] expected = new long[idCount];
+        StateStore store = createStore(1 << 30);
+        StateSpace space = store.createSpace();
+        for (int checkpoint = 0; checkpoint < 120; checkpoint++) {
+            RecordTable table = space.openTable("table");
+            for (int id :
+                    random.ints(checkpoint == 0 ? idCount : 3000, 0, idCount).toArray()) {
+                expected[id] = random.nextInt(4) == 0 ? 0 : random.nextLong();
+                if (expected[id] == 0) {
+                    table.removeRecord(id);
+                } else {
+                    Memory.putLong(table.resizeRecord(id, Long.BYTES * random.nextInt(1, 5)), expected[id]);
+                }
+            }
+            space.releaseAddresses();
+            StateFreezer freezer = StateFreezer.forCheckpoint(store);
+            ByteSlice frozen = freezer.freezeSpaces(List.of(space));
+            uploadFiles(freezer);
+            if (checkpoint % 7 == 6) {
+                store.close();
+                store = createStore(1 << 30);
+                space = restoreSpace(store, frozen);
+                RecordTable restored = space.openTable("table");
+                assertThat(IntStream.range(0, idCount)
+                                .mapToLong(id -> Memory.getLong(restored.readRecord(id)))
+                                .toArray())
+                        .isEqualTo(expected);
+            }
+            assertThat(space.openLog("table" + RecordTable.JOURNAL_SUFFIX).getLiveBytes())
+                    .isLessThan(32L * idCount);
+            space.releaseAddresses();
+        }
+        store.close();
+    }
+
     @Test
     void fetchesOnlyTheFilesThatAreRead() {
         try (StateStore writer = createStore(1 << 18);
