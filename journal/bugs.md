@@ -392,9 +392,9 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 
 - N250, seen twice: 200 one-core workers do not recover from a start at 2M events/s, because slow workers cause restarts. See [separate-machines.md](separate-machines.md#200-one-core-workers).
 - N251, seen in most runs: on four workers of eight threads, the main job splits 32 keys in its first 10 s and joins them again within a minute. Each change delays results by up to 2.5 s on a slow worker.
-- N252, seen: workers that hold a replica of mix 42864 pause for 0.45 to 1.4 s in a full collection, about once a minute.
+- N252, seen: workers that hold a replica of mix 42864 pause for 0.2 to 1.4 s in full collections, and are then replaced as unresponsive.
 - N253, seen twice: 50 ms added to one broker take results to 7 s and more at 2M events/s.
-- N254, seen: a standby takes over for "slow links" that the active copy's own commits fill. Replicas are not affected.
+- N254, seen: a standby takes over for "slow links" that the active copy's own commits fill. With replicas, the peers of a worker that loses CPU time are replaced instead of that worker.
 - Read: on a single broker, K6's error may be needless.
 - Read: each move of the archiver's lease discards the listings and size samples of `RetentionMonitor`. A stalled table's archive may take the fetch quota of healthy ones (N186).
 - Read: one large `COPY` or `UPDATE` is held in several copies, and a node that skips to a snapshot briefly holds two catalogs.

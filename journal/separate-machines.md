@@ -1,4 +1,4 @@
-# One task per worker on separate machines
+# Commits and starts on separate machines
 
 ## Question
 
@@ -122,3 +122,46 @@ The [earlier 985 ms](scale.md#200-forced-workers) on 200 workers followed 105 s 
 1. A dataflow with more than 32 tasks moves as a whole for one slow worker, and among 200 there always is one. A backlog should stop such moves.
 2. The graph and the first key splits should exist before the first record.
 3. The warm-up should run on the plan with splits, and on a sample of the real topic where there is one.
+
+## Ten minutes at 926aa9cc
+
+Each column is **one run** with default options at 2M events/s, measured from the first record, with [these commands](../docs/benchmark.md#a-whole-cluster-on-separate-machines). There were 16 brokers with 4 vCPUs, and four clients,
+which timed all queries. That is more hardware than in the first round, so the two do not show the gain of the code alone. The samples excluded each job's query that writes a row for every event, because its hot key outran the verifier in an earlier run.
+Latencies are the worst of the four reports, and the rest is from the first.
+
+| | main job | mix 42864 |
+| --- | --- | --- |
+| workers with 8 vCPUs | 5 active, 5 with replicas | 8 active, 8 with replicas |
+| rows equal to the reference | all 2,163,328 of 8 queries | all 5,604 of 8 queries |
+| median; p99 of all rows, s | 0.57; 2.0 | 0.75; 5.8 |
+| worst query's p99, s | **4.8: missed** | **9.2: missed** |
+| seconds with a result above 2 s | 55 | 163 |
+| highest latency of the first 30 s | 2.7 s | 2.2 s |
+| p99 by minute, s | 1.9, 2.0, 1.7, 1.2, 1.0, 1.9, 1.1, 1.6, 3.7, 2.4 | 1.6, 1.3, 9.1, 6.0, 5.2, 2.2, 1.9, 2.4, 1.7, 2.3 |
+| Kafka's floor: median (p99), ms | 681 (2,187) | 758 (3,419) |
+| stolen vCPUs of a broker: mean; worst minute of the worst | 0.32; 1.8 | 0.46; 2.6 |
+| the same for a worker | 0.37; 3.4 | 0.41; 1.9 |
+| due until announced: median (p99), ms | 106 (664) | 116 (939) |
+| announced until committed: median (p99), ms | 306 (1,794) | 501 (5,411) |
+| limit: the mean shard's computing, plus the floor; plus our median commit, ms | 697; 134 | 794; 166 |
+| half, 90% and all have finished stage 0, ms | 9, 23, 23 | 45, 64, 64 |
+| stage 1 | 27, 41, 41 | 108, 167, 167 |
+| the output has reached its writers | 78, 103, 103 | 172, 200, 200 |
+| the commit | 242, 306, 306 | 358, 501, 501 |
+| until 90% have committed: computing; waiting for tasks; for the commit | 4%; 24%; 72% | 4%; 21%; 75% |
+| causes of the tails: Kafka; late start; slower rows | 47%; 52%; 1% | 68%; 31%; 2% |
+| a commit's partitions, append and decision: medians, ms | 20, 72, 20 | 19, 87, 19 |
+| worker cores in all: work; transport; Kafka client; JVM | 7.6; 1.6; 1.3; 0.7 | 20.4; 2.6; 1.6; 1.7 |
+| sent by all workers, bytes per event | 300 | 410 |
+| a checkpoint: mean MB; mean duration, s | 72; 2.1 | 293; 4.0 |
+| promotions | 4 | 15 |
+
+The median step is within about three times of the stricter limit. A query of one-minute windows writes ten times in a run, so its p99 is its worst second. **The misses are episodes in which one machine loses much of its CPU time:**
+
+- The mix's three bad minutes began when one broker lost up to 2.6 of its 4 vCPUs. It is a replica of a fifth of the partitions, so every commit waited for it. Bullpen cannot route around a broker.
+- In the main job's ninth minute, one worker lost 3.4 of 8 vCPUs, and was never marked as slow. The four promotions replaced its peers, which "did not hear from another", and the highest peak followed them.
+- Ten of the mix's promotions coincide with a full collection of 0.3 to 1.3 s. Its workers had 36 such collections (N252). Received rows and held results should live outside the heap.
+- With replicas, the workers send about three times the bytes, and the network is what a commit waits for. No ten-minute run had one copy. Its 60 s in rows B were steadier, but on better machines.
+
+An earlier ten-minute run of the main job, on 4 and 4 workers before 8086b49e, had a median of 0.76 s and a worst query's p99 of 3.3 s, with six promotions. One of its four clients had not finished its verification.
+The round cost 401 core-hours.
