@@ -64,6 +64,7 @@ One file per design decision, with the options, their measurements and the wrong
 - [Steps from a sequencer, in place of a frontier per channel](steps.md)
 - [Where positions and checkpoints are recorded, and who reads them](positions-and-generations.md)
 - [Standbys](standbys.md)
+- [Replicas of single tasks](replicas.md)
 - [Slow workers](slow-workers.md)
 - [Shards that stay, and shards that move](shard-map.md)
 - [How many tasks a dataflow gets](parallelism.md)

@@ -79,13 +79,13 @@ final class ReplicaPolicy {
         List<Generation.TaskSlot> freeWorkers =
                 listFreeWorkers(catalog, active, allocator, /* includesImpaired= */ false);
         Map<Integer, Generation.TaskSlot> additions = matchTasks(active, freeWorkers, allocator);
-        if (!canKeepTasks(active, additions, allocator)) {
-            return removeReplicas(dataflow, replicas);
-        }
         boolean backlogged = StandbyPolicy.hasBacklog(dataflow, status);
-        return pollHandover(catalog, dataflow, active, status, allocator)
-                .or(() -> removeReplicas(
-                        dataflow, listUnfitReplicas(dataflow, active, freeWorkers, backlogged, allocator)))
+        // A task whose owner and replica must both go gets another replica first, and the other tasks keep theirs.
+        return removeReplicas(dataflow, listUnfitReplicas(dataflow, active, freeWorkers, backlogged, allocator))
+                .or(() -> canKeepTasks(active, additions, allocator)
+                        ? Optional.empty()
+                        : removeReplicas(dataflow, replicas))
+                .or(() -> pollHandover(catalog, dataflow, active, status, allocator))
                 .or(() -> pollStart(dataflow, replicas, status))
                 .or(() -> additions.isEmpty()
                         ? removeReplicas(

@@ -9,6 +9,9 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
 import io.bullpen.catalog.QueryGroup;
 import io.bullpen.cluster.protocol.NodeMessage;
+import io.bullpen.data.Position;
+import io.bullpen.dataflow.protocol.StepJournal;
+import io.bullpen.dataflow.protocol.SuspensionReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -190,6 +193,15 @@ class GenerationManagerTest extends MembershipFixture implements GenerationPrepa
                 List.of(new NodeMessage.GenerationFailure(
                         1, getGeneration(1).number(), message, permanent, List.of(), topic, List.of(), false)));
         int failedNumber = getGeneration(1).number();
+        // The next generation waits for what each worker has kept of the failed one.
+        int writerNumber = getGeneration(1).getWriterNumber(0);
+        var report = new SuspensionReport(
+                1, writerNumber, writerNumber, new StepJournal(0, List.of(), List.of()), Position.BEGINNING, List.of());
+        getGeneration(1)
+                .tasks()
+                .forEach(slot -> manager.onSuspension(new NodeMessage.Suspension(
+                        new NodeMessage.WorkerIdentity(slot.workerId(), slot.incarnation(), slot.address(), 1),
+                        report)));
         long endMillis = simulator.getElapsedMillis() + 1000;
         while (simulator.getElapsedMillis() < endMillis
                 && (getGeneration(1).number() == failedNumber

@@ -160,6 +160,22 @@ class ReplicaTest extends ClusterFixture implements ClusterInternals {
     }
 
     @Test
+    void replacesOnlyTheTaskWhoseOwnerAndReplicaAreBothSlow() {
+        int number = getGeneration().number();
+        startWorker("g");
+        runFeed(1000);
+
+        List.of("b", "e").forEach(worker -> injectFault(worker, Fault.THROTTLED_PROCESS, FOREVER_MILLIS));
+        runFeed(15_000);
+
+        assertThat(measureMaxDelayMillis(3000)).isLessThan(2000);
+        assertThat(listOwners()).containsExactly("a", "g", "c");
+        assertThat(listReplicas()).containsExactly("d", "f");
+        assertThat(getGeneration().number()).isEqualTo(number);
+        assertOutputEqualsReference();
+    }
+
+    @Test
     void restartsWhenBothCopiesOfATaskAreLost() {
         int number = getGeneration().number();
 
