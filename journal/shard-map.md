@@ -94,6 +94,9 @@ The sampled output equals the reference. The old build was not run beside it. Be
 | the worker returns | 1.6 s, 1.3 s | 1.3 s, 0.6 s | 10 s; 16 s |
 | SIGKILL | 1.2 s, 0.7 s | **5.1 s, 3.6 s**, for a kill 0.7 s after the previous move | |
 
+A worker that was stopped for 270 ms of every 300 lost its shards after 3.0 s, and latency peaked at **7.5 s**. Those cores were overloaded before the fault, with up to 1.9 s, so it does not compare
+with the 3.7 to 5.4 s of the [standby's way](slow-workers.md). Time both on an idle machine.
+
 From the exit to the activation took 0.08 s. **2M events/s and 20 GB of state are not measured**: `scripts/measure-targets rescale` has these three events, but its one run caused none, because it read
 columns of `SHOW QUERIES` by position. It now reads them by name.
 
