@@ -435,3 +435,4 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 - Seen once: a single-row `INSERT ... ON CONFLICT` took 20 s on saturated cores, while standbys were added and removed. Possibly K30.
 - Seen: the reference evaluates a table join before a `WHERE` on the stream, so `verify` did not finish 376,000 rows with about 500 matches each in 8 minutes. Filtering in a subquery avoids it.
 - Seen once: in simulation seed -561, before per-task replicas, catch-ups and takeovers delayed a statement for more than 120 s after the faults had ended. Not diagnosed; the seed now passes.
+- Seen once: the console's SQL page got status 500 for one request during a subscription, in the test that stops and restarts the coordinator, on overloaded cores. The subscription resumed correctly.

@@ -32,7 +32,8 @@ One worker with two cores of an idle AMD EPYC ran each workload at a fixed rate,
 | mix 2 | 250 | 0.53 | 648 | 470 | 550 | 643 (-1%) |
 | mix 42864 | 150 | 0.38 | 628 | 396 | 505 | 644 (+2%) |
 
-**The exponent was fitted to these six runs,** all with 300 queries. Decoding does not get cheaper, so the estimate is at most twice the rate over the load, and can be that much too high for a few cheap queries.
+**The exponent was fitted to these six runs,** all with 300 queries. The one later check, `standard.sql` on one profiled thread of a shared machine, gave 509 against 688 measured (**-26%**).
+Decoding does not get cheaper, so the estimate is at most twice the rate over the load, and can be that much too high for a few cheap queries.
 
 It does not foresee a limit of the brokers, the network or the memory, nor a key that one thread cannot hold. It is too low while code is still being compiled.
 
@@ -41,6 +42,7 @@ It does not foresee a limit of the brokers, the network or the memory, nor a key
 | fault | named |
 | --- | --- |
 | too few cores, in the six runs above | when the output was 2.2 to 3.1 s behind |
+| four queries on five million keys and one thread | the costliest query, with 62%, and then paging, in the first reading after it began; readings were 5 s apart |
 | a silent partition | 0.3 s after the output was 2 s behind |
 | the broker stopped for 900 ms of every 950 | after 1.1 s, with its address |
 | one of two workers stopped for 270 ms of every 300 | after 2.2 s |

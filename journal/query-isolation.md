@@ -67,7 +67,7 @@ The figure is the greatest age of the others' committed time in `SHOW TASKS`, in
 primary for 0.7 s, and loaded its state in 0.75 s, of which 0.4 s copied 6 MB key by key. Only states up to 1 MiB are copied now. The committed time also stands still for about 0.4 s between a stop and its record, while the others' rows are committed.
 The high ran for 70 s on a shared machine within 1.3 s after its creation, until other load disturbed that run.
 
-In a profile of a saturated worker with mix 7, sampling and the [latency meter](latency-breakdown.md) had 0.13% of the CPU time, and the guards 0.08%. No comparison with and without them was timed.
+In a profile of a saturated worker with mix 7, sampling and the [latency meter](latency-breakdown.md) had 0.13% of the CPU time, and the guards 0.08%. With `standard.sql` they had 0.46% and 0.17%. No comparison with and without them was timed.
 In the six saturated runs of the main job and the mixes in that entry, no query was isolated, and `CREATE QUERY` took at most 0.7 s.
 
 ## What remains

@@ -243,6 +243,12 @@ class PermissionsTest {
                 "APPLY DRY RUN ('a.sql' = '%s; CREATE VIEW v AS SELECT 1')".formatted(CREATE_SECTORS),
                 "at once",
                 "sectors");
+        addStatement(
+                reads,
+                "SELECT slowest_partition FROM bullpen_latency WHERE name = 'totals'",
+                "feed/",
+                "totals",
+                "feed");
         addStatement(reads, "SHOW WATERMARKS", "feed", "feed");
         addStatement(reads, "SHOW TASKS", "worker-1", "feed");
         // The notices of the late record and of the silent partition both name the table. Only the first expires.
