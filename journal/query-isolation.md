@@ -65,7 +65,7 @@ The figure is the greatest age of the others' committed time in `SHOW TASKS`, in
 
 **Three of 24 missed the 2 s,** all in the first run. They were not traced, but on a shared machine such peaks came from the plan change: a graph takes 0.25 s to build, and then the compiler takes one of the two cores. A merge also stops the
 primary for 0.7 s, and loaded its state in 0.75 s, of which 0.4 s copied 6 MB key by key. Only states up to 1 MiB are copied now. The committed time also stands still for about 0.4 s between a stop and its record, while the others' rows are committed.
-The high ran for 70 s on a shared machine within 1.3 s after its creation, until other load disturbed that run.
+The high also ran for 130 s on a shared machine: 1.70 s, and 1.91 s at its drop. An earlier such run reached 9 s from the moment at which a run on other cores slowed too.
 
 In a profile of a saturated worker with mix 7, sampling and the [latency meter](latency-breakdown.md) had 0.13% of the CPU time, and the guards 0.08%. With `standard.sql` they had 0.46% and 0.17%. No comparison with and without them was timed.
 In the six saturated runs of the main job and the mixes in that entry, no query was isolated, and `CREATE QUERY` took at most 0.7 s.
