@@ -43,6 +43,9 @@ Each occurred once in 60 to 110 seeds with replicas. The last two were on main f
 On 4 + 4 machines, the main job had six promotions in ten minutes, all of healthy workers, with peaks of 2.2 to 4.5 s. In four, heartbeats between peers had waited 0.6 s behind rows, so any message now counts. In two, an owner's step was
 0.6 s older than its replica's, during a plan change or stolen time. That rule now also needs a fetch that has taken as long. Each worker sent 90 MB/s instead of 50.
 
+The next ten minutes still had four, which replaced the *peers* of a machine that had lost half of its CPU. A silent peer is now ignored while an owner is degraded, or more than two report one. That was not measured again.
+A mix had 15 promotions, ten of them during full garbage collections, and a worst p99 of 9.2 s. **So on such machines, replicas do not keep 2 s yet.**
+
 ## Measurements
 
 In `ReplicaTest`, nine kinds of fault keep results within 2 s of simulated time: on an owner, on the sequencer, and on an owner and another task's replica at once.

@@ -61,8 +61,16 @@ final class FailoverPolicy {
         }
         int workerCount = catalog.countAssignedWorkers();
         List<TaskCopy> owners = active.listOwners();
+        // A cut link has two ends. More owners than that miss a peer that is starved, which their promotion would not
+        // help.
         if (!active.replication().listPromoted().isEmpty()
-                || owners.stream().anyMatch(owner -> membership.isUnresponsive(owner.slot(), workerCount))) {
+                || owners.stream()
+                        .anyMatch(owner -> membership.isUnresponsive(owner.slot(), workerCount)
+                                || membership.isDegraded(owner.slot()))
+                || owners.stream()
+                                .filter(owner -> membership.hasSilentPeer(owner.slot()))
+                                .count()
+                        > 2) {
             explainedSilenceMillis = clock.getElapsedMillis() + SILENCE_MEMORY_MILLIS;
         }
         List<Integer> numbers = new ArrayList<>();
