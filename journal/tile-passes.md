@@ -28,8 +28,8 @@ A worker on mix 42864 adds reading at 4% of its CPU time, the Kafka client at 4%
 | --- | --- |
 | Tiles of 16,384 rows, with any number of keys, in place of 8,192 rows and 2,048 keys | outside `OVER`: 10% in the mix and 16% in options; the main job 530 -> 502, and 533 with 4,096 rows |
 | Strings of 8 to 64 bytes are encoded once per run, after a loop that prefetches them | results: about 20 in the mix, together with [the shard's dictionary](deferred-rows.md#strings) 50 in options |
-| `COUNT(DISTINCT)` reads numbers that all queries share, and small values are their own numbers | about 65 -> 37 |
-| A mask per code of a small dictionary, and lists looked up in the dictionary | about 57 -> 35 |
+| `COUNT(DISTINCT)` reads numbers that all queries share, and small values are their own numbers | about 60 -> 37 |
+| A mask per code of a small dictionary, and lists looked up in the dictionary | about 53 -> 35 |
 | Thresholds and sums on 32-bit copies | within the noise |
 | The joined columns of 256 rows are gathered together | within the noise |
 | The first two branches of a `CASE` are blended in one pass; kernels take pooled vectors; a decimal quotient skips its zero high word | not timed alone |
