@@ -33,7 +33,7 @@ A worker on mix 42864 adds reading at 4% of its CPU time, the Kafka client at 4%
 | Thresholds and sums on 32-bit copies | within the noise |
 | The joined columns of 256 rows are gathered together | within the noise |
 | The first two branches of a `CASE` are blended in one pass; kernels take pooled vectors; a decimal quotient skips its zero high word | not timed alone |
-| Short strings packed without a branch, and shared prefixes prefetched; removed | 154 -> 155 |
+| Short strings packed without a branch, and shared prefixes prefetched (a3bd8d1f, removed in a934f624) | 154 -> 155 |
 
 ## Why it is not more
 
@@ -43,3 +43,20 @@ A worker on mix 42864 adds reading at 4% of its CPU time, the Kafka client at 4%
 - I suspected that loads wait for the addresses of earlier stores on this VM. A scatter through three loads takes 0.57 ns in C, so they do not.
 
 What remains is a change of the column format: vectors of 8 to 32 bits from the exchange to the kernels, and operators ordered by the columns that they read, so that each column is dropped after its last reader.
+
+## End to end, against 2c594c4d
+
+Three alternating runs of `bench --preload --pin-workers` on 32 idle vCPUs of an AMD EPYC, shortly after 3fa960ec, so with the rings of frames and compressed checkpoints. The main job (80M events, 4 threads) and
+mix 42864 (72M events, 8 threads) ran side by side. The figures are thousands of events per CPU-second in the second half. A sample of one query equalled the reference in each run that has a figure.
+
+| | 2c594c4d | new | ratio | target |
+| --- | --- | --- | --- | --- |
+| main job | 914, 810, 944 | 1,052, 1,017, 1,061 | 1.15, 1.26, **1.12** | 1.5 |
+| mix 42864 | 290; two runs timed out in their verification | 415, 385, 437 | **1.33** to 1.51 | 2.5 |
+| the mix's events per second, millions | 2.13 | 3.27, 3.05, 3.51 | | |
+| the longest pause for a checkpoint in the main job; in the mix, ms | 280, 251, 338; 345 | 10, 222, 7; 10, 14, 31 | | 10 |
+
+**Both ratios are where they were at e5b68385.** The compression of checkpoints is new in the worker: 4% of the main job and 9% of the mix in `bench-graph`. The runs last only half a minute, and the JIT compiler and the
+collector took 21% of the main job's worker and 16% of the mix's over a whole run. The mix's third run had two generations, and the pause of 222 ms has no known cause.
+
+The options workload at the load per shard of 32 (94,000 contracts, 15M events, 2 threads) cost 6.9 µs per event in one verified run, on two cores that it shared with the broker. Sixteen threads were not measured.
