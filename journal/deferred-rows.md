@@ -55,5 +55,7 @@ A watchlist was evaluated for each new string, and stored 12 bytes per code and 
 
 ## What stands in the way
 
+**Mix 3 does not reach 2M events/s.** One verified run shortly after 3fa960ec, with 60M events, six pinned threads and 14 GiB on a shared machine, read 0.71M events/s in its second half, at 6.4 µs per event. It was not profiled.
+
 A shard with 190,000 contracts still has about 600 MB on the heap: 125 in deferred rows, 140 in the groups of shared panes and of their few consumers, 50 in indexes, and 100 in dictionaries and arrays by code.
 Shared panes cannot defer, because the rule by which they emit counts their groups. Each reader also interns all 1.5 million symbols in a dictionary that it replaces when it is full.
