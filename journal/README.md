@@ -54,6 +54,7 @@ One file per design decision, with the options, their measurements and the wrong
 - [Sliding windows with constant work per slide](sliding-windows.md)
 - [Forming fewer pairs in interval joins](join-pairs.md)
 - [One history per key for all filters of OVER](frame-groups.md)
+- [Rings for frequent keys, and what a frame costs](frame-rings.md)
 - [Window state as immutable segments](window-segments.md)
 - [Many keys: deferred rows, and a dictionary per shard](deferred-rows.md)
 - [Joins of streams on the state store, and aggregates without pairs](joins-in-logs.md)

@@ -93,6 +93,8 @@ up to four, the ring still spent 37 ns per event in its loop over short runs. Th
 
 ## What remains
 
+[frame-rings.md](frame-rings.md) has since built the rings of the first item.
+
 1. The cost per run, rather than per miss. An untested design: start from the ring of 10af7bd9, and where runs are short replace its loop per run by one over all
    rows, as `accumulateChanges` does, with an address per run that wraps without a branch. That loop can also update the sum, and needs no prefetch.
    The estimate is 12% of `standard.sql`. To pay for its memory the ring must replace the history for such frames, with the rings of
