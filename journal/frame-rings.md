@@ -5,7 +5,7 @@
 `OVER` is the largest cost of the main job and the mixes, and [two attempts](frame-groups.md) had not found out why. The aim was to halve it, which
 is about twice the cost of a program that was written for mix 42864.
 
-**The aim is missed. `OVER` takes @@RANGE@@ times as long with up to 50,000 keys, and as long as before with 500,000 keys and in the options workload.**
+**The aim is missed. `OVER` takes 0.6 to 0.9 times as long with up to 50,000 keys, and as long as before with 500,000 keys and in the options workload.**
 Rows of long runs now cost 3 to 4 ns. A short run of a rare key still costs about 100 ns per frame, and no layout that a checkpoint can afford changed that much.
 
 ## Method
@@ -26,7 +26,7 @@ Timers around each function gave this, with rings and vector sums, at 1,510 in a
 | `ROWS` sums, short runs | 2.5 runs of 2.6 rows | 243 | 96 per run |
 | `LAG` | 3.7 rows, 0.5 runs | 27 | |
 | appending to `ROWS` histories and rings | 0.33 visits of a key | 204 | about 400 per visit of a rare key |
-| `RANGE`: counts, extremes, appends and sweeps | 3.4 rows, 0.18 runs | 241 | about 37 per row of a long run; the rest is short runs |
+| `RANGE`: counts, extremes, appends and sweeps | 3.4 rows, 0.18 runs | 241 | about 36 per row of a long run; the rest is short runs |
 
 A short run reads a slot, a directory entry, a mask and a row, in passes that have about 480 instructions by a count from the source. The specialized program reads a dense header and one line of a ring, in one loop.
 It preallocates 1.7 GB for that, and takes no checkpoint. A visit of a rare key also creates, resizes or copies its record, which the first write after each checkpoint must do.
@@ -80,7 +80,10 @@ Seeds 7 to 10 were not used for tuning. Mixes ran at 1M events/s, and the option
 
 | workload | keys | ns per event, old | new | ratio, old | new | MB per checkpoint |
 | --- | ---: | --- | --- | --- | --- | --- |
-@@TABLE@@
+| main job | 40,000 | 538; 544 | 383; 381 | 0.80; 0.86 | 0.64; 0.66 | 90 → 94 |
+| mix 9 | 1,000 | 1,449; 1,331 | 1,232; 1,213 | 0.70; 0.70 | 0.53; 0.54 | 115 → 91 |
+| mix 10 | 10,000 | 1,661; 1,696 | 1,503; 1,589 | 1.08; 1.06 | 0.96; 0.91 | 272 → 236 |
+| mix 8 | 50,000 | 3,521; 3,625 | 2,600; 3,062 | 1.66; 1.70 | 1.38; 1.38 | 694 → 587 |
 | mix 7 | 500,000 | 5,548; 5,102 | 5,275; 4,082 | 1.18; 1.21 | 1.16; 1.20 | 1,072 → 1,009 |
 | options | 190,000 | 6,236; 6,324 | **6,634; 6,816** | 4.28; 4.37 | 4.32; 4.20 | 744 → 745 |
 | mix 1, AVX2 | 1,000 | 1,942 | 1,695 | 0.69 | 0.53 | 106 → 70 |
@@ -94,6 +97,11 @@ still took 1.2 to 1.8 times as long as at 2c594c4d. Those runs last a few second
 ## What remains
 
 1. Short runs and visits of rare keys are about 60% of the frames of mix 42864, and nearly all of the options workload. A queue of leaving values in each slot, refilled a chunk at a time, would save two of a run's three cache lines, for larger slots.
-2. A `RANGE` frame could keep whole tiles in time order, and per key only sums. That needs no record, cursor or sweep per key, which are 30% of the options workload.
+2. A `RANGE` frame could keep whole tiles in time order, and per key only sums. That needs no record, cursor or sweep per key. Such sums and their histories are 30% of the options workload.
 3. A key with four rows still has 8 bytes of mask per filter, which each checkpoint copies and compresses.
 4. `STDDEV` over a frame takes about 400 ns per row, in its accumulator.
+
+## The combiner of a sliced key is its owner
+
+Each group used to combine a key in another shard, to spread that work. Its copy came from the owner in the first step of a plan. A replica that joined at a later checkpoint therefore had none, and
+`ReferenceEquivalenceTest` found `LAG` values of NULL. The owner now combines, so the copy comes from the shard's own checkpoint. What that costs the owner of a hot key was not measured.

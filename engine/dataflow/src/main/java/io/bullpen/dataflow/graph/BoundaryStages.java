@@ -36,7 +36,6 @@ final class BoundaryStages {
     private final NodeOutput queuedRows;
     private final Map<String, NodeOutput> firstStageRowsByNodeId = new HashMap<>();
     private final Map<String, FrameGroup> tailsByGroupId = new HashMap<>();
-    private int groupCount;
 
     BoundaryStages(String exchangeId, ExchangeOperator exchange, NodeOutput received, StageList stages, int taskCount) {
         this.exchange = exchange;
@@ -90,8 +89,7 @@ final class BoundaryStages {
         var placement = new SliceBoundaries.Placement(
                 exchange.createSlicedKeyFilter(plan.keys()),
                 Router.createKeyGroupFunction(plan.placement(), plan.keys()),
-                taskCount,
-                groupCount++);
+                taskCount);
         int first = queuedRows.getStageIndex() - STAGE_COUNT;
         var boundaries =
                 new SliceBoundaries(group.frames(), tails, placement, stages.getLink(first), stages.getLink(first + 1));

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>So at a cut each group holds exactly the keys that it owns, and checkpoints and plan changes are unaware of slices. The
- * combiner's copy starts from the state that the owner sends in the first step of a plan.
+ * combiner is in the owner's shard, and its copy starts from the owner's state in the first step of a graph. So one shard can start
+ * from a checkpoint while the others keep running.
  */
 public final class SliceBoundaries {
     private final FrameGroup group;
@@ -50,13 +51,8 @@ public final class SliceBoundaries {
 
     private List<StageChannel.Frame> finalStates = List.of();
 
-    /**
-     * Where the state of a key is kept and combined.
-     *
-     * @param combinerOffset the distance from an owner's index to that of its combiner. It differs between groups, so that one
-     *     shard does not combine a key for all of them.
-     */
-    public record Placement(KeyFilter slicedKeys, KeyGroupFunction keyGroups, int taskCount, int combinerOffset) {}
+    /** Where the state of a key is kept and combined. */
+    public record Placement(KeyFilter slicedKeys, KeyGroupFunction keyGroups, int taskCount) {}
 
     /** Computes the key group of each row of {@code keys}, which has one vector per key of the operators. */
     @FunctionalInterface
@@ -81,7 +77,7 @@ public final class SliceBoundaries {
     public void beginTails(Step step) {
         if (combined == null) {
             openStates();
-            routeStates(initialOutbox, group.getState(), listOwnedSlicedKeys(), placement.combinerOffset());
+            routeStates(initialOutbox, group.getState(), listOwnedSlicedKeys());
         }
         tails.getState().getStored().getStoredKeys().maintainTable();
         tails.beginStep(step);
@@ -97,7 +93,7 @@ public final class SliceBoundaries {
     public void sendTails() {
         GroupState state = tails.getState();
         int[] keyIds = listKeys(state);
-        routeStates(tailOutbox, state, keyIds, placement.combinerOffset());
+        routeStates(tailOutbox, state, keyIds);
         state.removeKeys(keyIds);
         state.getSweeper().finishStep();
         state.getStored().releaseAddresses();
@@ -112,7 +108,7 @@ public final class SliceBoundaries {
     /** Ends the second stage. */
     public void finishCombining(Step step) {
         if (step.cut()) {
-            routeStates(finalOutbox, getCombined(), changedKeyIds.stream().toArray(), 0);
+            routeStates(finalOutbox, getCombined(), changedKeyIds.stream().toArray());
             changedKeyIds.clear();
         }
         getCombined().getSweeper().finishStep();
@@ -193,8 +189,8 @@ public final class SliceBoundaries {
         return keyIds.stream().toArray();
     }
 
-    /** Sends the state of each key to the shard that is {@code taskOffset} after its owner. */
-    private void routeStates(StageLink.Outbox outbox, GroupState state, int[] keyIds, int taskOffset) {
+    /** Sends the state of each key to its owner. */
+    private void routeStates(StageLink.Outbox outbox, GroupState state, int[] keyIds) {
         KeyTable keys = state.getStored().getKeys();
         int[] keyGroups = placement.keyGroups().computeKeyGroups(keys.gatherKeys(keyIds, keyIds.length), keyIds.length);
         Map<Integer, IntArrayList> keyIdsByOwner = new TreeMap<>();
@@ -203,9 +199,8 @@ public final class SliceBoundaries {
                     .computeIfAbsent(KeyGroups.getOwner(keyGroups[i], placement.taskCount()), _ -> new IntArrayList())
                     .add(keyIds[i]);
         }
-        keyIdsByOwner.forEach((owner, ownedKeyIds) -> outbox.sendFrame(
-                (owner + taskOffset) % placement.taskCount(),
-                frame -> state.writeStates(frame, ownedKeyIds.toIntArray())));
+        keyIdsByOwner.forEach((owner, ownedKeyIds) ->
+                outbox.sendFrame(owner, frame -> state.writeStates(frame, ownedKeyIds.toIntArray())));
         state.getStored().releaseAddresses();
     }
 

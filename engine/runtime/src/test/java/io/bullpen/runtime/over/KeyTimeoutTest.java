@@ -78,7 +78,7 @@ class KeyTimeoutTest {
         ExpressionScope input = new ExpressionScope(column -> () -> column.equals(VALUE) ? values : keys);
         FrameGroup tails = new FrameGroup(List.of(plan), input, UnaryOperator.identity());
         input.addConsumer(tails.addOperator(input, _ -> {}, UnaryOperator.identity()));
-        var placement = new SliceBoundaries.Placement(KeyFilter.ALL, (_, keyCount) -> new int[keyCount], 1, 0);
+        var placement = new SliceBoundaries.Placement(KeyFilter.ALL, (_, keyCount) -> new int[keyCount], 1);
         SliceBoundaries boundaries = new SliceBoundaries(owner.getGroup(), tails, placement, link, link);
         input.addConsumer(boundaries::finishTile);
 
