@@ -62,6 +62,9 @@ On 32 vCPUs, `standard.sql` ran at 2M events/s on twelve workers of two threads,
 So replicas add about a fifth to the traffic, and their CPU is within the noise. I had meant to slow different tasks. With the same one, the policy removed *all* replicas, and it now replaces only that task's. Neither design had recovered when the
 kill and the pause followed, 9 and 18 s later, so those figures say nothing.
 
+On eight shared cores of an overloaded machine, at 100,000 events/s, a slow owner and then a killed one each cost one promotion of 0.3 s and no generation. The kill peaked at 2.3 s, and the slow worker met the end of the start's
+backlog. An earlier run there, with a promotion and a restart, equalled the reference. **The 2 s are shown only in the simulation.**
+
 ## Not solved
 
 - **A promoted task uploads all of its pages,** unless it started within 90 s. The others continue their files. A replica would have to upload its own pages, and then a removed one needs a fence, because its open transaction blocks the checkpoint topic.
