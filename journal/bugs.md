@@ -390,6 +390,8 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 
 ## Leads
 
+- N236, seen with simulation seed 1700000059 at d98f3cb9: output stalled, probably in a generation that had kept 12 of 13 shards and then changed its strategy. A live worker was also declared lost three times in a row, which started the restart backoff.
+- N237, seen with seed -8100050 at d98f3cb9: with several streams, a statement had not ended 120 s after the last fault, following a merge and a suspension.
 - N250, seen twice: 200 one-core workers do not recover from a start at 2M events/s, because slow workers cause restarts. See [separate-machines.md](separate-machines.md#200-one-core-workers).
 - N251, seen in most runs: on four workers of eight threads, the main job splits 32 keys in its first 10 s and joins them again within a minute. Each change delays results by up to 2.5 s on a slow worker.
 - N252, seen: workers that hold a replica of mix 42864 pause for 0.2 to 1.4 s in full collections, and are then replaced as unresponsive.
