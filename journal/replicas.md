@@ -50,7 +50,19 @@ A mix had 15 promotions, ten of them during full garbage collections, and a wors
 
 In `ReplicaTest`, nine kinds of fault keep results within 2 s of simulated time: on an owner, on the sequencer, and on an owner and another task's replica at once.
 
-On 32 vCPUs, `standard.sql` ran at 2M events/s on twelve workers of two threads, with four tasks. The host was contended: its vCPUs waited 3 to 309 s in a run of about 85 s. Output was not verified.
+On 32 idle vCPUs, `standard.sql` ran at 2M events/s on four workers of four threads, with default options, and one owner was stopped for 270 ms of every 300, for 9 s. The runs alternated, and their output was not verified.
+`SHOW TASKS`, from which the delay comes, no longer lists a replaced task, so the figures are not comparable with those of [slow workers](slow-workers.md).
+
+| | replicas | standby |
+| --- | --- | --- |
+| highest delay, s | 1.91, **2.24**, 1.80 | **2.26, 2.11, 2.03** |
+| from the decision to the new writer, s | 0.08 to 0.13 | 0.09 to 0.16 |
+| bytes on the loopback, with Kafka's, MB/s | 726, 733, 753 | 548, 589, 606 |
+| the workers' cores | 7.7, 8.3, 7.2 | 7.1, 7.6, 7.2 |
+
+So the worst run misses 2 s in both. The delay is 1.1 to 1.3 s without a fault and the promotion takes 0.1 s, which leaves the detection.
+
+An earlier series ran on twelve workers of two threads, with four tasks. The host was contended: its vCPUs waited 3 to 309 s in a run of about 85 s. Output was not verified.
 
 | | replicas | standby |
 | --- | --- | --- |
@@ -59,11 +71,11 @@ On 32 vCPUs, `standard.sql` ran at 2M events/s on twelve workers of two threads,
 | from the decision to the new writer, s | 0.06, 0.10, 0.10 | 0.10 to 0.34 |
 | highest delay after both copies of **the same task** are slowed to a tenth, s | 6.8, 7.6, 8.3 | 6.4, 8.0 |
 
-So replicas add about a fifth to the traffic, and their CPU is within the noise. I had meant to slow different tasks. With the same one, the policy removed *all* replicas, and it now replaces only that task's. Neither design had recovered when the
+So replicas add a fifth to a quarter to the traffic, and their CPU is within the noise. I had meant to slow different tasks. With the same one, the policy removed *all* replicas, and it now replaces only that task's. Neither design had recovered when the
 kill and the pause followed, 9 and 18 s later, so those figures say nothing.
 
 On eight shared cores of an overloaded machine, at 100,000 events/s, a slow owner and then a killed one each cost one promotion of 0.3 s and no generation. The kill peaked at 2.3 s, and the slow worker met the end of the start's
-backlog. An earlier run there, with a promotion and a restart, equalled the reference. **The 2 s are shown only in the simulation.**
+backlog. An earlier run there, with a promotion and a restart, equalled the reference.
 
 ## Not solved
 
