@@ -55,6 +55,7 @@ public record DataflowPerformance(DataflowProgress progress) {
                 .flatMap(task -> Stream.ofNullable(task.performance().latency()))
                 .toList();
         if (progress.getCommittedNanos() == Long.MIN_VALUE
+                || tasks.isEmpty()
                 || tasks.size() < progress.tasks().size()) {
             return Optional.empty();
         }
