@@ -390,7 +390,8 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 
 ## Leads
 
-- N236, seen with simulation seed 1700000059 at d98f3cb9: output stalled, probably in a generation that had kept 12 of 13 shards and then changed its strategy. A live worker was also declared lost three times in a row, which started the restart backoff.
+- N236, seen with simulation seeds 1700000059 at d98f3cb9 and 1800000057 at d03a7eb5: output stalled while one added worker was lost again and again. In the second, the simulation had started two live processes with one name and address, which is corrected. The first was not rerun.
+- N238, seen once on overloaded cores at ba5ccc02: eight result topics stalled for 19 s after a merge was canceled by a graceful stop. The output then recovered.
 - N237, seen with seed -8100050 at d98f3cb9: with several streams, a statement had not ended 120 s after the last fault, following a merge and a suspension.
 - N250, seen twice: 200 one-core workers do not recover from a start at 2M events/s, because slow workers cause restarts. See [separate-machines.md](separate-machines.md#200-one-core-workers).
 - N251, seen in most runs: on four workers of eight threads, the main job splits 32 keys in its first 10 s and joins them again within a minute. Each change delays results by up to 2.5 s on a slow worker.

@@ -490,3 +490,13 @@ The highest fully recorded rate was 200,000 trades/s plus 50,000 on the second s
 and each worker in its own network namespace. A sample of 15,453,814 rows equaled the reference. The highest latency was 5.4 s at the start, 1.7 s after a pause,
 1.8 s after an isolation, **2.5 s while the next standby started, and 3.8 s after a kill**. Two audits shared the machine, and the generator was up to 1.3 s late.
 The auditor had stopped a first attempt after 19 s of feed, at a latency of 12 s, because two other clusters were still running.
+
+## After replicas and moving shards
+
+A model that had written none of the engine ran twelve loads at ba5ccc02, under faults of workers, leaders, brokers and links, with up to 50,000 events/s. Six had table options that force several tasks.
+Together they had 122 added replicas, 34 promotions and 45 generations that kept shards. No row was wrong, lost, repeated or out of order. Changing results, isolation and higher rates were not covered.
+
+Status statements failed while a dataflow had no task, which d03a7eb5 corrects, and output once stalled for 19 s (N238).
+
+With one of four workers at a tenth of its speed for 30 s, at 1M events/s on 32 idle vCPUs, the delay peaked at 1.17, 1.84 and 1.96 s. Alternating runs of 8bc207d1, with a standby, peaked at 1.78, 1.72 and 1.44 s.
+So replicas show no gain in this case. That output was not verified.

@@ -52,7 +52,8 @@ final class ShardFaults {
             case 0, 1 -> process.kill();
             case 2 -> process.pause(2L * durationMillis);
             case 3, 7, 8 -> cluster.stopNode(worker);
-            case 4 -> cluster.startWorker("worker-added-" + workers.size(), random.nextInt(1, 3));
+            // Scenario adds workers too, and two live processes cannot have one address.
+            case 4 -> cluster.startWorker("worker-added-" + workers.size() + "-shards", random.nextInt(1, 3));
             case 5 -> {
                 // The survivors have results that no writer has committed.
                 cluster.getProcess(workers.get(random.nextInt(workers.size())))
