@@ -152,4 +152,5 @@ One file per design decision, with the options, their measurements and the wrong
 - [What the fixes of 0.3.0 cost the main job](cost-of-fixes.md)
 - [The baseline, and the first measurements of the whole system](baseline-and-recovery-time.md)
 - [Measurements of release 0.1.0](first-release-measurements.md)
+- [Measurements of releases 0.2.0 and 0.3.0](earlier-measurements.md)
 - [Commits and starts on separate machines](separate-machines.md)

@@ -53,9 +53,9 @@ of random faults.
 
 ## Latency at a fixed rate
 
-![Commit latency against the event rate](../docs/images/latency.svg)
+![Commit latency against the event rate](images/latency.svg)
 
-`scripts/plot-latency` draws the plot from [latency.csv](../docs/latency.csv). Times are in milliseconds, after a warm-up of 30 s. The rate
+`scripts/plot-latency` draws the plot from [latency.csv](latency.csv). Times are in milliseconds, after a warm-up of 30 s. The rate
 is 2M events/s unless the case names another. Sixty seconds include one whole minute of event time, when most windows close.
 
 | case | seconds | worker cores, used | broker cores | p50 | p99 | worst query's p99 | maximum | rows compared |

@@ -1,4 +1,4 @@
-# Prints the percentage of a worker's CPU time in each row of the roofline in docs/performance.md.
+# Prints the percentage of a worker's CPU time in each row of the roofline in journal/earlier-measurements.md.
 # The arguments are async-profiler's collapsed stacks for consecutive intervals. Only the intervals between 50% and 92% of
 # all samples count, which excludes the warm-up and the closing of the last windows.
 
