@@ -59,6 +59,19 @@ class ChangingResultsTest extends LiveFixture {
     }
 
     @Test
+    void hasOneRowWithoutKeysFromTheFirstSourceRow() throws InterruptedException {
+        for (String source : List.of("quotes", "LATEST(TABLE quotes, DESCRIPTOR(symbol, venue))")) {
+            assertThat(queryRows("SELECT COUNT(*), MAX(bid) FROM " + source + " WHERE bid = 4" + EMIT + " LIMIT 2"))
+                    .containsExactly("0|NULL|2027-01-07 00:00:10|f", "1|4|2027-01-07 00:00:20|f");
+        }
+        assertThat(queryRows("SELECT COUNT(*) FROM quotes WHERE bid = 4 HAVING COUNT(*) = 0" + EMIT
+                        + " ORDER BY change_time LIMIT 10"))
+                .containsExactly("0|2027-01-07 00:00:10|f", "NULL|2027-01-07 00:00:20|t");
+        assertThat(queryRows("SELECT COUNT(*) FROM quotes WHERE symbol = 'C'" + EMIT + " LIMIT 1"))
+                .containsExactly("0|2027-01-07 00:00:10|f");
+    }
+
+    @Test
     void explainsAResultByTheEarlierRowsOfItsGroup() throws InterruptedException {
         execute("CREATE QUERY counts WITH ('start' = 'earliest') AS " + COUNTS);
         execute("CREATE QUERY best WITH ('start' = 'earliest') AS " + BEST);

@@ -87,6 +87,10 @@ public final class QueryNormalizer {
 
     private List<Expression> resultKeys = List.of();
 
+    /** The groups of a changing result that have had input since the last snapshot. */
+    private record ChangedGroups(
+            Segment.Input rows, @Nullable GroupExpiry expiry) {}
+
     private QueryNormalizer(StandingQuery query, StreamTable table, ColumnPruner pruner) {
         this.query = query;
         this.table = table;
@@ -110,9 +114,10 @@ public final class QueryNormalizer {
     /** Returns a normalizer to which {@code node} and its inputs have been added. */
     private static QueryNormalizer normalizeNode(
             StandingQuery query, LogicalNode node, ColumnPruner pruner, LaterFilters laterFilters) {
-        QueryNormalizer normalizer = node.getInputs().size() == 1 && !(node instanceof TableJoinNode)
-                ? normalizeNode(query, node.getInputs().getFirst(), pruner, laterFilters.prependNode(node))
-                : new QueryNormalizer(query, node.findStream(), pruner);
+        QueryNormalizer normalizer =
+                node.getInputs().size() == 1 && !(node instanceof TableJoinNode) && !mayLackFirstSnapshot(node)
+                        ? normalizeNode(query, node.getInputs().getFirst(), pruner, laterFilters.prependNode(node))
+                        : new QueryNormalizer(query, node.findStream(), pruner);
         normalizer.addNode(node, query.usesFormat4Rules() ? laterFilters : LaterFilters.NONE);
         return normalizer;
     }
@@ -137,7 +142,11 @@ public final class QueryNormalizer {
             case WindowTopNNode topN -> addTopN(topN);
             case RowTopNNode topN -> addRowTopN(topN);
             case LatestNode latest -> addLatest(latest);
-            case ChangesNode changes -> addChanges(changes);
+            case ChangesNode changes when mayLackFirstSnapshot(changes) -> addChangesFromFirstRow(changes);
+            case ChangesNode changes -> {
+                ChangedGroups groups = addRunningGroups(changes);
+                addResultChanges(changes, groups.rows(), groups.expiry(), null);
+            }
             case UnionNode union ->
                 continueAfter(new UnionNormalizer(union.inputs().stream()
                                 .map(this::normalizeBranch)
@@ -156,21 +165,28 @@ public final class QueryNormalizer {
 
     /** In a branch, a window has partial aggregates, and any other operator gets its rows by the whole key. */
     private NormalizedRows normalizeBranch(LogicalNode node) {
-        QueryNormalizer branch = normalizeNode(
+        return createBranch(node).describeRows();
+    }
+
+    private QueryNormalizer createBranch(LogicalNode node) {
+        return normalizeNode(
                 query.withStrategy(Strategy.TWO_PHASE).withPlacement(Placement.DEFAULT),
                 node,
                 pruner,
                 LaterFilters.NONE);
+    }
+
+    private NormalizedRows describeRows() {
         return new NormalizedRows(
-                branch.table,
-                branch.segments,
-                branch.pipeline,
-                branch.inputName,
-                branch.bindings,
-                branch.fallibleColumns,
-                branch.provided,
-                branch.eventTieBreakers,
-                branch.resultKeys);
+                table,
+                segments,
+                pipeline,
+                inputName,
+                bindings,
+                fallibleColumns,
+                provided,
+                eventTieBreakers,
+                resultKeys);
     }
 
     private void continueAfter(NormalizedRows rows) {
@@ -476,7 +492,40 @@ public final class QueryNormalizer {
         scope = inputName;
     }
 
-    private void addChanges(ChangesNode changes) {
+    /** Returns true if {@code node} is a changing result without keys whose aggregates may not get the query's first row. */
+    private static boolean mayLackFirstSnapshot(LogicalNode node) {
+        return node instanceof ChangesNode changes
+                && changes.keys().isEmpty()
+                && !(changes.input() instanceof ScanNode
+                        && listArguments(changes.calls()).stream().noneMatch(Expressions::canFail));
+    }
+
+    /** Unites the aggregates with provisional ones over no rows, which each stream has at every snapshot after a row of its own. */
+    private void addChangesFromFirstRow(ChangesNode changes) {
+        List<NormalizedRows> inputs = new ArrayList<>();
+        QueryNormalizer groups = createBranch(changes.input());
+        var _ = groups.addRunningGroups(changes);
+        inputs.add(groups.describeRows());
+        for (StreamTable stream : query.plan().getStreams()) {
+            QueryNormalizer counter = createBranch(new ScanNode(stream));
+            var _ = counter.addRunningGroups(changes.countRowsOf(stream));
+            for (AggregateCall call : changes.calls()) {
+                boolean counts = call.function().hasTrait(AggregateDefinition.Trait.COUNTING);
+                counter.bindings.bindColumn(call.name(), new Literal(counts ? "0" : null, call.type()));
+            }
+            inputs.add(counter.describeRows());
+        }
+        continueAfter(
+                new UnionNormalizer(inputs).normalizeUnion(new ColumnBindings(pruner::markRead), this::deriveStateId));
+        var provisional = new Call(
+                ScalarFunction.GREATER,
+                List.of(PhysicalOperator.Combining.INPUT_INDEX, Literal.of(0, SqlType.INT)),
+                SqlType.BOOLEAN);
+        pruner.markRead(provisional);
+        addResultChanges(changes, finishInput(List.of(), List.of(), eventTieBreakers), null, provisional);
+    }
+
+    private ChangedGroups addRunningGroups(ChangesNode changes) {
         List<AggregateCall> calls =
                 changes.calls().stream().map(bindings::resolveCall).toList();
         boolean revised = changes.findLatest().isPresent();
@@ -517,7 +566,7 @@ public final class QueryNormalizer {
                 expiry,
                 input.placement());
         segments.add(new Segment.WholeKey(input, deriveStateId(inputName), groups, provided));
-        addResultChanges(changes, new Segment.Input(pipeline, keys.listColumns(), placement, null), expiry);
+        return new ChangedGroups(new Segment.Input(pipeline, keys.listColumns(), placement, null), expiry);
     }
 
     /** {@code resolvedKeys} correspond to the keys of {@code changes}, and {@code stateKeys} are those of its operators. */
@@ -534,7 +583,8 @@ public final class QueryNormalizer {
         return null;
     }
 
-    private void addResultChanges(ChangesNode changes, Segment.Input input, @Nullable GroupExpiry expiry) {
+    private void addResultChanges(
+            ChangesNode changes, Segment.Input input, @Nullable GroupExpiry expiry, @Nullable Expression provisional) {
         Expression having = bindings.resolveExpression(changes.condition());
         // An aggregation without keys has a result even over no rows.
         Expression condition = changes.keys().isEmpty()
@@ -563,6 +613,7 @@ public final class QueryNormalizer {
                 Stream.concat(resultKeys.stream(), results.stream())
                         .filter(value -> value.type().kind() == TypeKind.VARCHAR)
                         .toList(),
+                provisional,
                 bindColumn(changes.changeTime(), ChangesNode.CHANGE_TIME_NAME),
                 bindColumn(changes.deleted(), ChangesNode.DELETED_NAME),
                 expiry,

@@ -192,6 +192,8 @@ public final class PlanBuilder {
                                 1,
                                 latest.intervalNanos())
                         .enforceProperties(input.placement(), input.order());
+            case ResultChanges changes
+            when changes.provisional() != null -> source.addRoutedPipeline(input.pipeline(), input);
             case FilledWindows _, ResultChanges _ -> source.addPipeline(input.pipeline());
             // The routing also returns the partial aggregates of split keys to their owners.
             case RunningGroups groups

@@ -1,13 +1,16 @@
 package io.bullpen.plan.logical;
 
+import io.bullpen.data.SqlType;
 import io.bullpen.data.Stored;
 import io.bullpen.plan.expression.AggregateCall;
+import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Expressions;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.table.ReferenceTable;
+import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -71,6 +74,20 @@ public record ChangesNode(
                 calls,
                 condition,
                 Stream.concat(results.stream(), added.stream()).toList(),
+                changeTime,
+                deleted);
+    }
+
+    /** Returns a node with the same snapshots that only counts the rows of {@code stream}. */
+    public ChangesNode countRowsOf(StreamTable stream) {
+        var count = new AggregateCall("$row_count", AggregateFunction.COUNT, null, SqlType.BIGINT);
+        return new ChangesNode(
+                new ScanNode(stream),
+                intervalNanos,
+                List.of(),
+                List.of(count),
+                Literal.of(true, SqlType.BOOLEAN),
+                List.of(),
                 changeTime,
                 deleted);
     }

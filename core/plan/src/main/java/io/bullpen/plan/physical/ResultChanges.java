@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param condition a group has a result only if this is TRUE
  * @param values are NULL in the row of a deleted group
  * @param strings the keys and columns that count toward {@link StandingQuery#MAX_RESULT_STRING_BYTES}
+ * @param provisional if it is TRUE for a row, that row counts only if its group has had no other. Null if no row is provisional
  * @param deleted has the error of {@code condition}, if there is one
  */
 public record ResultChanges(
@@ -22,6 +23,7 @@ public record ResultChanges(
         Expression condition,
         List<NamedExpression> values,
         List<Expression> strings,
+        @Nullable Expression provisional,
         ColumnReference changeTime,
         ColumnReference deleted,
         @Nullable GroupExpiry expiry,

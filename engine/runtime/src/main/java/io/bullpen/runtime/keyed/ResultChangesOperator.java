@@ -4,6 +4,7 @@ import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.ResultChanges;
@@ -24,10 +25,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs {@link ResultChanges}. A group has a record while it has a result, or while that fails.
+ * Runs {@link ResultChanges}. A group has a record while it has a result, or while that fails. With provisional rows, it keeps its record.
  *
  * <pre>
- * record: | PRESENT or FAILING: byte | the row of the values, if it is present | zeros |
+ * record: | status: byte | the row of the values, if it is present | zeros |
  * </pre>
  */
 final class ResultChangesOperator extends WholeKeyOperator {
@@ -39,6 +40,7 @@ final class ResultChangesOperator extends WholeKeyOperator {
     private final ResultChanges plan;
     private final ColumnReader timeColumn;
     private final ColumnReader conditionColumn;
+    private final @Nullable ColumnReader provisionalColumn;
     private final BoundColumns valueColumns;
     private final BoundColumns stringColumns;
     private final RowFormat format;
@@ -56,6 +58,8 @@ final class ResultChangesOperator extends WholeKeyOperator {
         this.plan = plan;
         timeColumn = input.bind(PhysicalOperator.TIME);
         conditionColumn = input.bind(plan.condition());
+        Expression provisional = plan.provisional();
+        provisionalColumn = provisional == null ? null : input.bind(provisional);
         valueColumns = new BoundColumns(
                 plan.values().stream().map(NamedExpression::expression).toList(), input);
         stringColumns = new BoundColumns(plan.strings(), input);
@@ -91,8 +95,15 @@ final class ResultChangesOperator extends WholeKeyOperator {
         Vector[] values = valueColumns.readVectors();
         Vector[] strings = stringColumns.readVectors();
         boolean mayFail = valueColumns.hasErrors(rowCount) || strings.length > 0;
+        long[] areProvisional =
+                provisionalColumn == null ? null : provisionalColumn.read().getWords();
         for (int row = 0; row < rowCount; row++) {
             int keyId = keyIds[row];
+            if (areProvisional != null
+                    && areProvisional[row] != 0
+                    && getRecords().getRecordBytes(keyId) > 0) {
+                continue;
+            }
             byte mark = conditions.getMark(row);
             byte status = mark > Vector.NULL
                     ? FAILING
@@ -104,9 +115,9 @@ final class ResultChangesOperator extends WholeKeyOperator {
             if (previous == PRESENT && status != PRESENT) {
                 addResult(keyId, row, times[row], Vector.NULL);
             }
-            if (status == ABSENT) {
+            if (status == ABSENT && areProvisional == null) {
                 getRecords().removeRecord(keyId);
-            } else if (tryReplaceRecord(keyId, status, values, row)) {
+            } else if (tryReplaceRecord(keyId, status, values, row) && status != ABSENT) {
                 addResult(keyId, row, times[row], mark);
             }
         }

@@ -36,7 +36,7 @@ record KeyedInput(List<Evaluator> keys, List<Evaluator> arguments, Parallelism p
         return entries;
     }
 
-    private Entry evaluateRow(EventRow row) {
+    Entry evaluateRow(EventRow row) {
         @Nullable Object[] keyValues = Evaluator.evaluateAll(keys, row.values());
         @Nullable Object[] argumentValues = Evaluator.evaluateAll(arguments, row.values());
         EvaluationError error =

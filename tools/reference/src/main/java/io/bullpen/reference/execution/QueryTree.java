@@ -4,8 +4,10 @@ import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.plan.logical.TableJoinNode;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,9 @@ public final class QueryTree {
 
     private final Parallelism parallelism;
     private final Map<NodeIdentity, Root> roots = new LinkedHashMap<>();
+    /** By query index, the aggregations of changing results. */
+    private final Map<Integer, SnapshotAggregation> aggregations = new HashMap<>();
+
     private List<ReferenceQuery> queries;
 
     /** An operator and the index of the first query that uses it. A leaf has only that query. */
@@ -50,6 +55,7 @@ public final class QueryTree {
     /** Takes all remaining rows of each stream below {@code watermarkNanos} in event order, and returns each query's new output. */
     public List<RowOutput> processRows(Map<String, List<EventRow>> rowsByStream, long watermarkNanos) {
         RowOutput[] outputs = new RowOutput[queries.size()];
+        aggregations.forEach((index, aggregation) -> aggregation.findFirstRow(queries.get(index), rowsByStream));
         parallelism.forEach(roots.values(), root -> {
             long endNanos = queries.get(root.queryIndex()).endNanos();
             RowOutput rows = root.source().produceRows(rowsByStream, Math.min(watermarkNanos, endNanos));
@@ -61,6 +67,7 @@ public final class QueryTree {
     /** Discards all but the first {@code queryCount} queries, and their state. */
     public void retainQueries(int queryCount) {
         queries = List.copyOf(queries.subList(0, queryCount));
+        aggregations.keySet().removeIf(index -> index >= queryCount);
         roots.values().removeIf(root -> root.queryIndex() >= queryCount);
         roots.values().forEach(root -> pruneNodes(root.children().values()));
     }
@@ -89,12 +96,7 @@ public final class QueryTree {
             LogicalNode node = path.get(nodeIndex);
             if (node instanceof LatestNode) {
                 // One operator has this node, the aggregation and all between them.
-                ChangesNode changes = ChangesNode.findIn(query.plan()).orElseThrow();
-                level = addNode(
-                        level,
-                        index,
-                        index,
-                        () -> new SnapshotAggregation(changes, operators, keyFilter == null ? _ -> true : keyFilter));
+                level = addNode(level, index, index, () -> createAggregation(index, operators, keyFilter));
                 level = addNode(
                         level, index, index, () -> operators.createOperator(path.getLast(), query.startNanos()));
                 break;
@@ -105,10 +107,23 @@ public final class QueryTree {
             if (keyFilter != null && nodeIndex == filterIndex) {
                 level = addNode(level, index, index, () -> keyedNodes.getLast().createKeyFilter(keyFilter));
             }
-            NodeIdentity identity = new NodeIdentity(node, query.startNanos(), query.endNanos());
-            level = addNode(level, identity, index, () -> operators.createOperator(node, query.startNanos()));
+            if (node instanceof ChangesNode) {
+                level = addNode(level, index, index, () -> createAggregation(index, operators, null));
+                continue;
+            }
+            LogicalNode parent = path.get(Math.min(nodeIndex + 1, path.size() - 1));
+            // The results of a table join depend on the filter after it.
+            var identity = new NodeIdentity(
+                    node instanceof TableJoinNode ? parent : node, query.startNanos(), query.endNanos());
+            level = addNode(level, identity, index, () -> operators.createOperator(node, parent, query.startNanos()));
         }
         addNode(level, index, index, RowOperators::createResultCheck);
+    }
+
+    private SnapshotAggregation createAggregation(
+            int index, RowOperators operators, @Nullable Predicate<List<@Nullable Object>> keyFilter) {
+        ChangesNode changes = ChangesNode.findIn(queries.get(index).plan()).orElseThrow();
+        return aggregations.computeIfAbsent(index, _ -> new SnapshotAggregation(changes, operators, keyFilter));
     }
 
     /** Adds a node to {@code level} unless one has {@code identity}, and returns its children. */

@@ -3,15 +3,14 @@ package io.bullpen.reference.execution;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.plan.table.ReferenceTable;
-import io.bullpen.reference.expression.BoxedValues;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Every version of every row of a reference table. It is immutable once constructed. */
@@ -62,21 +61,15 @@ final class ReferenceHistory {
         return Objects.requireNonNullElse(changeTimes.ceiling(timeNanos), Long.MAX_VALUE);
     }
 
-    /** Returns the primary keys of the rows that have ever had each value of {@code columns}, unless that contains a NULL. */
-    Map<List<@Nullable Object>, SortedSet<List<@Nullable Object>>> groupPrimaryKeys(List<Integer> columns) {
-        Map<List<@Nullable Object>, SortedSet<List<@Nullable Object>>> groups = new HashMap<>();
+    /** Passes every version of every row to {@code visitor}, with its primary key. */
+    void visitRows(BiConsumer<List<@Nullable Object>, @Nullable Object[]> visitor) {
         latestVersions.forEach((primaryKey, latest) -> {
             for (Version version = latest; version != null; version = version.previous()) {
                 if (version.row() != null) {
-                    groups.computeIfAbsent(
-                                    extractColumns(version.row(), columns),
-                                    _ -> new TreeSet<>(BoxedValues::compareKeys))
-                            .add(primaryKey);
+                    visitor.accept(primaryKey, version.row());
                 }
             }
         });
-        groups.keySet().removeIf(key -> key.contains(null));
-        return groups;
     }
 
     static List<@Nullable Object> extractColumns(@Nullable Object[] row, List<Integer> columns) {

@@ -67,6 +67,17 @@ final class RowOperators {
         };
     }
 
+    /** Is {@link #createOperator(LogicalNode, long)}, except that it may omit results that {@code parent} would drop without an error. */
+    RowOperator createOperator(LogicalNode node, LogicalNode parent, long startNanos) {
+        return node instanceof TableJoinNode join
+                ? new TableJoin(join, parent, getHistory(join.table()))
+                : createOperator(node, startNanos);
+    }
+
+    Parallelism getParallelism() {
+        return parallelism;
+    }
+
     RowOperator createOperator(LogicalNode node, long startNanos) {
         return switch (node) {
             case ScanNode scan -> createScan(scan.table().name(), startNanos);
@@ -75,7 +86,7 @@ final class RowOperators {
             case FilterNode filter -> createFilter(filter);
             case ProjectNode project -> createProject(project);
             case LookupJoinNode join -> createJoin(join);
-            case TableJoinNode join -> new TableJoin(join, getHistory(join.table()));
+            case TableJoinNode join -> new TableJoin(join, null, getHistory(join.table()));
             case OverNode over -> new FrameAggregation(over, createInterpreter(over.input()), parallelism);
             case WindowAggregateNode aggregate ->
                 new GroupAggregation(
@@ -92,8 +103,8 @@ final class RowOperators {
                         createInterpreter(topN.input()),
                         MissingRows.findMinWindowStart(topN.input(), topN.awaitsInput(), startNanos));
             case WindowTopNNode topN -> new GroupRanking(topN, createInterpreter(topN.input()));
-            case ChangesNode changes -> new SnapshotAggregation(changes, this, _ -> true);
-            case LatestNode _ -> throw new IllegalArgumentException("node runs within its aggregation: " + node);
+            case ChangesNode _, LatestNode _ ->
+                throw new IllegalArgumentException("node belongs to the root of a query: " + node);
         };
     }
 

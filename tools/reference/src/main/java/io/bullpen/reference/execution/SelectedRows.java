@@ -3,11 +3,13 @@ package io.bullpen.reference.execution;
 import io.bullpen.data.EvaluationError;
 import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.LatestNode;
+import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.reference.expression.Interpreter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +28,8 @@ final class SelectedRows {
     private final List<RowOperator> operators;
     private final List<ReferenceHistory> tables;
     private final KeyedInput groupInput;
-    private final Predicate<List<@Nullable Object>> keyFilter;
+    private final Parallelism parallelism;
+    private final @Nullable Predicate<List<@Nullable Object>> keyFilter;
     private final Consumer<List<@Nullable Object>> changeListener;
 
     private final Map<List<@Nullable Object>, Selection> lastByKey = new HashMap<>();
@@ -40,21 +44,30 @@ final class SelectedRows {
     private final Map<List<@Nullable Object>, SortedMap<Long, List<KeyedInput.Entry>>> entriesByGroup = new HashMap<>();
 
     private long rowCount;
+    /** The number of the first row since the last snapshot. */
+    private long firstNewNumber;
+
     private long previousNanos = Long.MIN_VALUE;
+
+    /** An input row with its key and time. Unless it {@code isNeeded}, it belongs to no group that the key filter selects. */
+    record Arrival(KeyedInput.Entry entry, boolean isNeeded) {}
+
+    private record Contribution(List<KeyedInput.Entry> entries, List<RemovedRow> removedRows) {}
 
     /** A row, with its results at the last snapshot. It can be revised until {@code lastNanos}. */
     private static final class Selection {
         final EventRow row;
-        final List<@Nullable Object> key;
         final long number;
         final long lastNanos;
         boolean replaced;
+        /** Is true while {@link #changed} contains it. */
+        boolean listed;
+
         List<KeyedInput.Entry> entries = List.of();
         List<EvaluationError> errors = List.of();
 
-        Selection(EventRow row, List<@Nullable Object> key, long number, long lastNanos) {
+        Selection(EventRow row, long number, long lastNanos) {
             this.row = row;
-            this.key = key;
             this.number = number;
             this.lastNanos = lastNanos;
         }
@@ -65,8 +78,9 @@ final class SelectedRows {
             ChangesNode changes,
             RowOperators factory,
             KeyedInput groupInput,
-            Predicate<List<@Nullable Object>> keyFilter,
+            @Nullable Predicate<List<@Nullable Object>> keyFilter,
             Consumer<List<@Nullable Object>> changeListener) {
+        parallelism = factory.getParallelism();
         this.groupInput = groupInput;
         this.keyFilter = keyFilter;
         this.changeListener = changeListener;
@@ -76,32 +90,55 @@ final class SelectedRows {
                 interpreter.bindExpressions(node.keys()),
                 interpreter.bindExpressions(Stream.ofNullable(node.time()).toList()),
                 Parallelism.CALLING_THREAD);
-        operators = changes.listRevisedNodes().stream()
-                .map(revised -> factory.createOperator(revised, Long.MIN_VALUE))
+        List<LogicalNode> nodes = new ArrayList<>(changes.listRevisedNodes());
+        nodes.add(changes);
+        operators = IntStream.range(1, nodes.size())
+                .mapToObj(index -> factory.createOperator(nodes.get(index - 1), nodes.get(index), Long.MIN_VALUE))
                 .toList();
         tables = changes.listRevisingTables().stream().map(factory::getHistory).toList();
     }
 
-    void addRow(EventRow row, RowOutput output) {
-        for (KeyedInput.Entry entry : input.evaluateRows(List.of(row), output)) {
-            long lastNanos = Long.MAX_VALUE;
-            if (node.time() != null) {
-                if (!(entry.arguments()[0] instanceof Long timeNanos)) {
-                    output.removeRow(row, EvaluationError.INVALID_ARGUMENT);
-                    continue;
-                }
+    /** Does the work on {@code rows} that needs no state, in parallel. */
+    List<Arrival> evaluateRows(List<EventRow> rows) {
+        return parallelism.mapItems(
+                rows,
+                row -> new Arrival(
+                        input.evaluateRow(row),
+                        keyFilter == null
+                                || !tables.isEmpty()
+                                || !computeEntries(row).entries().isEmpty()));
+    }
+
+    void addRow(Arrival arrival, RowOutput output) {
+        EventRow row = arrival.entry().row();
+        EvaluationError error = arrival.entry().error();
+        long lastNanos = Long.MAX_VALUE;
+        if (error == null && node.time() != null) {
+            if (arrival.entry().arguments()[0] instanceof Long timeNanos) {
                 lastNanos = Math.min(timeNanos, Long.MAX_VALUE - node.horizonNanos()) + node.horizonNanos();
+                error = row.timeNanos() > lastNanos ? EvaluationError.REVISION_TOO_LATE : null;
+            } else {
+                error = EvaluationError.INVALID_ARGUMENT;
             }
-            if (row.timeNanos() > lastNanos) {
-                output.removeRow(row, EvaluationError.REVISION_TOO_LATE);
-                continue;
-            }
-            var selection = new Selection(row, entry.row().key(), rowCount++, lastNanos);
-            Selection previous = lastByKey.put(entry.row().key(), selection);
-            if (previous != null && row.timeNanos() <= previous.lastNanos) {
-                previous.replaced = true;
-                changed.add(previous);
-            }
+        }
+        if (error != null) {
+            output.removeRow(row, error);
+            return;
+        }
+        var selection = new Selection(row, rowCount++, lastNanos);
+        Selection previous = arrival.isNeeded() ? lastByKey.put(row.key(), selection) : lastByKey.remove(row.key());
+        if (previous != null && row.timeNanos() <= previous.lastNanos) {
+            previous.replaced = true;
+            markChanged(previous);
+        }
+        if (arrival.isNeeded()) {
+            markChanged(selection);
+        }
+    }
+
+    private void markChanged(Selection selection) {
+        if (!selection.listed) {
+            selection.listed = true;
             changed.add(selection);
         }
     }
@@ -116,31 +153,46 @@ final class SelectedRows {
     /** Brings the entries to the snapshot at {@code timeNanos}, and reports the new errors. */
     void selectRows(long timeNanos, RowOutput output) {
         if (findNextTableChange(previousNanos) < timeNanos) {
-            changed.addAll(joined);
+            joined.forEach(this::markChanged);
         }
-        for (Selection selection : new HashSet<>(changed)) {
+        Iterator<Contribution> contributions = parallelism
+                .mapItems(
+                        changed.stream()
+                                .filter(selection -> !selection.replaced)
+                                .toList(),
+                        selection ->
+                                computeEntries(selection.row.withTime(Math.min(timeNanos - 1, selection.lastNanos))))
+                .iterator();
+        for (Selection selection : changed) {
+            selection.listed = false;
+            if (selection.replaced && selection.number >= firstNewNumber) {
+                continue;
+            }
             removeEntries(selection);
             if (!selection.replaced) {
-                addEntries(selection, timeNanos, output);
+                addEntries(selection, contributions.next(), timeNanos, output);
             }
             if (selection.replaced || selection.lastNanos < timeNanos) {
                 joined.remove(selection);
             } else if (!tables.isEmpty()) {
                 joined.add(selection);
             } else if (selection.entries.isEmpty()) {
-                // Replacing it changes no group. This bounds the memory for a sample of the groups.
-                lastByKey.remove(selection.key, selection);
+                // Replacing it changes no group.
+                lastByKey.remove(selection.row.key(), selection);
             }
         }
         changed.clear();
         previousNanos = timeNanos;
+        firstNewNumber = rowCount;
     }
 
-    /** Returns the entries of a group, in event order. */
-    List<KeyedInput.Entry> listEntries(List<@Nullable Object> key) {
-        return entriesByGroup.getOrDefault(key, Collections.emptySortedMap()).values().stream()
-                .flatMap(List::stream)
-                .toList();
+    boolean hasEntries(List<@Nullable Object> key) {
+        return entriesByGroup.containsKey(key);
+    }
+
+    /** Passes the entries of a group to {@code visitor}, in event order. */
+    void visitEntries(List<@Nullable Object> key, Consumer<KeyedInput.Entry> visitor) {
+        entriesByGroup.getOrDefault(key, Collections.emptySortedMap()).values().forEach(list -> list.forEach(visitor));
     }
 
     private void removeEntries(Selection selection) {
@@ -154,18 +206,25 @@ final class SelectedRows {
         selection.entries = List.of();
     }
 
-    private void addEntries(Selection selection, long timeNanos, RowOutput output) {
-        // A join takes the version at the time of its row.
-        List<EventRow> rows = List.of(selection.row.withTime(Math.min(timeNanos - 1, selection.lastNanos)));
+    /** A join takes the version at the time of {@code row}. */
+    private Contribution computeEntries(EventRow row) {
+        List<EventRow> rows = List.of(row);
         List<RemovedRow> removedRows = new ArrayList<>();
         for (RowOperator operator : operators) {
             var results = new RowOutput(new ArrayList<>(), removedRows);
             operator.processRows(rows, Long.MAX_VALUE, results);
             rows = results.rows();
         }
-        selection.entries = groupInput.evaluateRows(rows, new RowOutput(List.of(), removedRows)).stream()
-                .filter(entry -> keyFilter.test(entry.row().key()))
-                .toList();
+        List<KeyedInput.Entry> entries = groupInput.evaluateRows(rows, new RowOutput(List.of(), removedRows));
+        if (keyFilter != null) {
+            entries.removeIf(entry -> !keyFilter.test(entry.row().key()));
+        }
+        return new Contribution(List.copyOf(entries), removedRows);
+    }
+
+    private void addEntries(Selection selection, Contribution contribution, long timeNanos, RowOutput output) {
+        List<RemovedRow> removedRows = contribution.removedRows();
+        selection.entries = contribution.entries();
         for (KeyedInput.Entry entry : selection.entries) {
             entriesByGroup
                     .computeIfAbsent(entry.row().key(), _ -> new TreeMap<>())

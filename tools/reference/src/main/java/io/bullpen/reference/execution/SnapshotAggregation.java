@@ -9,8 +9,10 @@ import io.bullpen.reference.expression.Evaluator;
 import io.bullpen.reference.expression.Interpreter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,8 +41,12 @@ final class SnapshotAggregation implements RowOperator {
     /** The next time at which the snapshot can change. */
     private long nextNanos = Long.MAX_VALUE;
 
-    /** {@code keyFilter} selects the groups of revised rows to compute. */
-    SnapshotAggregation(ChangesNode node, RowOperators operators, Predicate<List<@Nullable Object>> keyFilter) {
+    private boolean awaitsFirstRow;
+
+    /** {@code keyFilter} selects the groups of revised rows to compute, or is null for all. */
+    SnapshotAggregation(
+            ChangesNode node, RowOperators operators, @Nullable Predicate<List<@Nullable Object>> keyFilter) {
+        awaitsFirstRow = node.keys().isEmpty();
         this.node = node;
         Interpreter interpreter = RowOperators.createInterpreter(node.input());
         input = new KeyedInput(
@@ -63,13 +69,30 @@ final class SnapshotAggregation implements RowOperator {
         return true;
     }
 
+    /** Without keys, the result has its row from the first snapshot after the first source row of {@code query}. Precedes {@link #processRows}. */
+    void findFirstRow(ReferenceQuery query, Map<String, List<EventRow>> rowsByStream) {
+        if (awaitsFirstRow) {
+            query.plan().getStreams().stream()
+                    .flatMap(stream -> rowsByStream.getOrDefault(stream.name(), List.of()).stream())
+                    .filter(row -> row.timeNanos() >= query.startNanos())
+                    .forEach(row -> {
+                        awaitsFirstRow = false;
+                        nextNanos = Math.min(nextNanos, roundUp(row.timeNanos()));
+                        changedKeys.add(List.of());
+                    });
+        }
+    }
+
     @Override
     public void processRows(List<EventRow> rows, long watermarkNanos, RowOutput output) {
+        Iterator<SelectedRows.Arrival> arrivals = selectedRows == null
+                ? Collections.emptyIterator()
+                : selectedRows.evaluateRows(rows).iterator();
         for (EventRow row : rows) {
             takeSnapshots(row.timeNanos(), output);
             nextNanos = Math.min(nextNanos, roundUp(row.timeNanos()));
             if (selectedRows != null) {
-                selectedRows.addRow(row, output);
+                selectedRows.addRow(arrivals.next(), output);
                 continue;
             }
             for (KeyedInput.Entry entry : input.evaluateRows(List.of(row), output)) {
@@ -104,10 +127,11 @@ final class SnapshotAggregation implements RowOperator {
 
     private void compareGroup(List<@Nullable Object> key, long timeNanos, RowOutput output) {
         GroupContents contents = contentsByKey.get(key);
-        if (selectedRows != null
-                && (key.isEmpty() || !selectedRows.listEntries(key).isEmpty())) {
+        if (contents == null && (key.isEmpty() || (selectedRows != null && selectedRows.hasEntries(key)))) {
             contents = new GroupContents(node.calls());
-            selectedRows.listEntries(key).forEach(contents::addEntry);
+            if (selectedRows != null) {
+                selectedRows.visitEntries(key, contents::addEntry);
+            }
         }
         List<@Nullable Object> group = new ArrayList<>(key);
         group.addAll((contents == null ? new GroupContents(node.calls()) : contents).computeValues());

@@ -32,7 +32,11 @@ record SourceBranch(LogicalNode input, List<Expression> keys) {
     /** Returns a branch for each scan of {@code plan}, or none if a source row can affect several result keys. */
     static List<SourceBranch> listBranches(LogicalPlan plan) {
         List<KeyedNode> keyedNodes = KeyedNode.listNodes(plan);
-        if (keyedNodes.isEmpty()) {
+        // A changing result without keys begins with the first source row, even if a filter drops that.
+        if (keyedNodes.isEmpty()
+                || ChangesNode.findIn(plan)
+                        .filter(changes -> changes.keys().isEmpty())
+                        .isPresent()) {
             return List.of();
         }
         KeyedNode last = keyedNodes.getLast();

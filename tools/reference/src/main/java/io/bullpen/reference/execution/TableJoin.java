@@ -1,31 +1,48 @@
 package io.bullpen.reference.execution;
 
 import io.bullpen.data.EvaluationError;
+import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.expression.Expressions;
+import io.bullpen.plan.logical.FilterNode;
+import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.TableJoinNode.Kind;
 import io.bullpen.reference.expression.BoxedValues;
 import io.bullpen.reference.expression.Evaluator;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates the condition of a join for every reference row that has the key of a row. */
+/** Evaluates the condition of a join for each of the {@link JoinCandidates} of a row. */
 final class TableJoin implements RowOperator {
     private final TableJoinNode join;
     private final ReferenceHistory history;
-    private final Map<List<@Nullable Object>, SortedSet<List<@Nullable Object>>> primaryKeysByKey;
+    private final JoinCandidates candidates;
     private final List<Evaluator> keys;
     private final Evaluator condition;
 
-    TableJoin(TableJoinNode join, ReferenceHistory history) {
+    /** If this is FALSE for a row without errors, no pair of the row has an error or passes the filter after the join. */
+    private final Evaluator laterCondition;
+
+    /** {@code parent} is the only node that reads the results, or null. */
+    TableJoin(TableJoinNode join, @Nullable LogicalNode parent, ReferenceHistory history) {
         this.join = join;
         this.history = history;
-        primaryKeysByKey = history.groupPrimaryKeys(join.keyColumns());
+        candidates = new JoinCandidates(join, history);
+        List<Expression> laterConjuncts = parent instanceof FilterNode filter && !Expressions.canFail(join.condition())
+                ? Expressions.splitConjuncts(filter.predicate())
+                : List.of();
+        laterCondition = RowOperators.createInterpreter(join.input())
+                .bindExpression(Expressions.combineConjuncts(laterConjuncts.stream()
+                        .filter(conjunct -> readsOnlyInput(join, conjunct))
+                        .toList()));
         keys = RowOperators.createInterpreter(join.input()).bindExpressions(join.keys());
         condition = RowOperators.createInterpreter(join).bindExpression(join.condition());
+    }
+
+    static boolean readsOnlyInput(TableJoinNode join, Expression expression) {
+        return Expressions.collectColumns(expression).stream()
+                .noneMatch(column -> join.listAppendedNames().contains(column.name()));
     }
 
     @Override
@@ -35,7 +52,8 @@ final class TableJoin implements RowOperator {
             EvaluationError error = BoxedValues.findError(key);
             if (error != null) {
                 output.removeRow(row, error);
-            } else {
+            } else if (!Boolean.FALSE.equals(laterCondition.evaluateRow(row.values()))
+                    || BoxedValues.findError(row.values()) != null) {
                 joinRow(row.withoutSource(), Arrays.asList(key), output);
             }
         }
@@ -44,7 +62,7 @@ final class TableJoin implements RowOperator {
     private void joinRow(EventRow row, List<@Nullable Object> key, RowOutput output) {
         boolean matched = false;
         EvaluationError firstError = null;
-        for (List<@Nullable Object> primaryKey : primaryKeysByKey.getOrDefault(key, Collections.emptySortedSet())) {
+        for (List<@Nullable Object> primaryKey : candidates.findPrimaryKeys(key, row.values())) {
             @Nullable Object[] candidate = history.findRow(primaryKey, row.timeNanos());
             if (candidate == null
                     || !ReferenceHistory.extractColumns(candidate, join.keyColumns())
