@@ -1,6 +1,7 @@
 # Journal
 
-One file per design decision, with the options, their measurements and the wrong guesses. [bugs.md](bugs.md) lists the bugs.
+One file per design decision, with the options, their measurements and the wrong guesses. A section "Rules in release 0.4.0" has the exact thresholds
+of a mechanism, which the documentation only summarizes. [bugs.md](bugs.md) lists the bugs.
 
 ## Planning and execution
 
@@ -149,6 +150,7 @@ One file per design decision, with the options, their measurements and the wrong
 - [Dividing the feed among threads and hosts](generator.md)
 - [Workloads with other schemas](other-schemas.md)
 - [Nexmark, quotes and long strings](nexmark.md)
+- [How Flink is configured for the comparison](flink.md)
 - [What the fixes of 0.3.0 cost the main job](cost-of-fixes.md)
 - [The baseline, and the first measurements of the whole system](baseline-and-recovery-time.md)
 - [Measurements of release 0.1.0](first-release-measurements.md)

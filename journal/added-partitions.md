@@ -22,3 +22,9 @@ The leader checks every 250 ms while that reader has unread records and a waterm
 - While no coordinator runs, an added partition stops output. It used to continue, and make the partition's records late.
 - "On time" means at or above the watermark that partition 0 had when the record arrived.
 - A broker whose metadata lags by more than the lateness can still confirm the old count.
+
+## Rules in release 0.4.0
+
+A partition that is added to the topic joins with the watermark that the queries had reached when it was created, or to which all other partitions were
+advanced if that is later. So its punctual records are not late, however long it takes to find it: the reader of partition 0 confirms the partition count after each
+fetch, and stops at a higher one until the coordinator has recorded it and restarted the tasks. While no coordinator runs, output stalls there.

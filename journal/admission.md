@@ -32,3 +32,7 @@ without the compilers. The estimates are those *before* the corrections below, w
 - The planner's extrapolation of distinct keys is up to 45 times too high after an hour. The lower bound stops at ten times the sample, unless most keys are new.
 
 The self-join of the user trial was refused on that feed. A query is not compared with the time that the others leave, so ten that each need half of the cluster are all admitted.
+
+## Rules in release 0.4.0
+
+A range spans the cases that a condition on computed values or on joined rows passes no row and every row, that rare keys end or keep appearing, and that batches are large or small. State that no time bounds is counted after ten seconds and after one hour.

@@ -74,3 +74,17 @@ What sharing could gain, from single runs of `bench-graph`. Cells are ns per eve
 | `standard.sql` | 667; 447 | 679; 478 | **837; 822** |
 | mix 1 | 4,239; 257 | 4,154; 256 | 4,195; 303 |
 | mix 5 | 3,606; 181 | 3,558; 172 | 3,595; 198 |
+
+## Rules in release 0.4.0
+
+`SHOW QUERIES` lists it as `catching-up`, with the records read so far. A new dataflow starts 1 s after its last query, or up to 30 s
+later while a `CREATE QUERY` on its streams is running, so queries that are created together share one pass.
+
+When it is at most 0.5 s behind the primary and 2 s ahead of it, it **merges**: both stop at one event time, the catch-up dataflow takes a checkpoint, and
+the primary loads that state and continues with all queries. If the checkpoint takes more than 1 s, the primary continues
+alone. The merge is tried again after 2, 8, 32 and then every 128 s, with timeouts of 2, 4 and then 8 s. One merge runs at a time in a cluster, and waiting dataflows take turns.
+Because a merge stops the primary, it waits, for at most 3 minutes, until the primary's latency has been under 0.6 s for 3 s.
+The catch-up dataflow's results continue meanwhile, and also while the primary is far behind or has a start that the stream has yet to reach.
+
+The workers hold the state of both definitions until the switch. If a rebuild's merge times out, or the old definition's dataflow cannot merge yet, the switch does not wait for a merge:
+that dataflow pauses at the time of the switch until it has committed its output.

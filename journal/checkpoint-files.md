@@ -4,7 +4,7 @@
 
 At 2c594c4d a task serialized, compressed and committed its state on its own thread, and rewrote all of it in every six checkpoints,
 because Kafka deletes only a prefix. Task 0 deleted old files while a standby was reading them (N125). Kafka was the only store.
-[The manual](../docs/checkpoints.md) describes the result.
+[The manual](../docs/memory.md#checkpoint-storage) describes the result.
 
 ## Pages get files of their own
 
@@ -82,3 +82,27 @@ if a file has been deleted. `restore` writes the catalog last, in one transactio
 - Keeping files across a rescale or a merge. Their pages are uploaded again, in the background.
 - Fetching single pages. A missing page loads its whole file.
 - A restore onto a copy of the source topics, which has other offsets and IDs.
+
+## Rules in release 0.4.0
+
+| File | Contents | Written |
+| --- | --- | --- |
+| page file | the live records in up to 4 MiB of [pages](state-store.md#the-state-store), compressed to about a third | once, when the pages are new |
+| state file | for each operator, a header and the locations of its pages | per shard and checkpoint |
+| manifest | the page files that a shard needs | with each state file that has pages |
+| index file | the state files of a row of shards | in a [grid](../docs/architecture.md#dataflows-tasks-and-steps) |
+
+No file changes once it is written. A checkpoint serializes no key: it marks the new pages as frozen, in work items of about a millisecond, and operators continue while other threads compress,
+check and send them. In Kafka, four shards take turns with their page files, so that commits of results do not queue behind all of them.
+
+The leader deletes the files that neither the last checkpoint needs, nor the start of a recent standby. A page is written again
+if its file would otherwise keep more garbage than there are live pages. In Kafka, which deletes only the oldest records, that includes all later files.
+
+| Restore | Pages |
+| --- | --- |
+| a restart with as many shards | are fetched in the background, and each file at once when a step needs it. None is uploaded again |
+| a standby with as many shards | are read first. None is uploaded again if it takes over within 90 s of event time, as in a planned handover |
+| a merge or a resumed query | are read first, and uploaded again with the next checkpoint |
+| another number of shards | are read first. Each shard copies its keys, and uploads them |
+
+To avoid window ends, a checkpoint may begin up to 0.5 s earlier or 2 s later than its interval. During a catch-up, one also follows twice as much event time, but at least 2 s.

@@ -61,3 +61,34 @@ On an intermediate build, seed -2 did not finish its queued statements within 12
 another order. `TimestampIndex` can add 2 s per stream to a statement, if an open transaction hides the record that it reads.
 
 A record is found only while its time is still ahead. [K20](bugs/K20-future-record-read-late.md) lists the intervals.
+
+## Rules in release 0.4.0
+
+These complete [the semantics](../docs/semantics.md#fast-clocks). While all producers are punctual, nothing is recorded and nothing waits.
+
+A single record gets a lead of its own. If another follows within a second, the lead stays open for all later records of the partition, until none has needed
+it for a second. A producer that stays ahead thus needs no coordinator, and results follow the wall clock, as with `LogAppendTime`. If it pauses, the results of
+the other producers wait for its next record, or for the end of the lead. A lead that keeps growing is raised by twice its growth. If such records are among the last 256 of a
+silent partition that blocks its table, the coordinator raises the watermark once a second as their times pass. A table with an `'idle-timeout'` follows that option instead.
+
+A record can make others late only if no node sees it before its time has come:
+
+| Situation | Who sees the record | Within |
+| --- | --- | --- |
+| A query is reading the partition, even far behind | its reader, with each fetch | about 0.1 s |
+| That reader waits for a coordinator | its reader, unless it restarts first | 0.25 s |
+| That reader has stopped fetching, or its worker has just failed | the coordinator, in Kafka's timestamp index | 2 s, or the time of a recovery |
+| The table has no query, or its workers are down | the same | 0.25 s |
+| No coordinator has run for 2 s | each worker, in the index; it keeps the leads in memory for the next leader | 0.25 s |
+| No node runs, or the table does not exist yet | nobody | |
+
+A record whose time has passed by then cannot be told from a punctual one, and the records that it makes late are in the late topic. The index
+lacks records without a timestamp, and the search pauses under an exceeded quota. `LogAppendTime` has none of these limits.
+
+- The index returns only a partition's first future record, so the coordinator fetches up to 4 MiB of its unread successors per search. It bounds the rest unread, and gives it the skew as its lead.
+- Times are those of the later of the workers' and the coordinator's clocks, so one slow clock has no effect. A coordinator that has heard from no other node records only leads.
+- Leads and bounds are removed with their records, and never earlier. The second for which a lead stays open doubles with every 410 leads of a partition, or
+  fewer if the table has more than 16 partitions. That limits a partition to about 8,192 leads, and a table to about 131,072.
+- A producer that stays beyond the skew needs one bound per partition for each period of its excess, such as 49 minutes for a clock
+  that is 50 minutes fast, or of the skew if that is longer. A partition keeps at most 16,384 bounds, or its share of 1,048,576 if the table has more than 64, but at least 512.
+  The coordinator's search uses at most half of them. At the limit, such records are accepted with a lead.

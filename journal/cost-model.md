@@ -128,3 +128,59 @@ operator, and plans only the queries that the new one could share with. Queries 
 
 I blamed the sampled rows, but the second version cost the same per event at twice the rate. The likely cause is that the
 compiler inlined the rare path into the counting method, which then was too large to inline.
+
+## Rules in release 0.4.0
+
+`auto` builds the shared plan with each applicable strategy, and takes the one that adds the least CPU time to the busiest
+task. `time` and `single` must make the plan 1.1 times cheaper, because `key` queries cannot share their state. Without
+statistics, a query with a key gets neither. `auto` never takes `time` if `key` can [split](../docs/scale.md#hot-keys) the frequent keys.
+
+Under `key` and `two-phase`, forced or not, the planner prices two more choices in the same way:
+
+| choice | candidates | when another than the default wins |
+| --- | --- | --- |
+| routing key | the whole key or the `'partitioned-by'` column in it, which is the default; each single key; every part by which a running query routes | `GROUP BY symbol, venue` or `PARTITION BY symbol, venue` beside an exchange by `symbol`: no row is sent again |
+| parallelism | all tasks, which is the default; then each lower power of two, while the cost falls | very few readers would each send to hundreds of tasks |
+
+A routing that no running query has must also make the plan 1.1 times cheaper, and needs statistics. Where a running exchange would do, any strategy that adds one also pays for an exchange of all rows, with the join and the filters that it repeats. With limited
+parallelism, the tasks are evenly spaced, and frequent keys are not split.
+
+`EXPLAIN` prices the strategies with the current statistics, so a rejected one can be the cheapest if the strategy was
+forced, the data has changed or its gain is below the factor 1.1. The prices compare plans; they omit Kafka and the network.
+
+| decision | changes while the query runs |
+| --- | --- |
+| `key` or `two-phase` for a window | Checked every 15 s unless forced. It switches at a cut if that makes the dataflow 1.1 times cheaper. |
+| Frequent keys under `key` | They are [split by time](../docs/scale.md#hot-keys) within seconds. |
+| Any other strategy, the routing key, the parallelism, the [operator group](hot-keys.md#operator-groups) | Only with a replacement that changes `'partitioning'` or needs other state. So it is chosen for at least 4 tasks and 2,000,000 events/s. |
+| Result partitions | Never. |
+
+#### Joins and unions
+
+A query with a join of streams or `UNION ALL` has only the strategy `key`, and the windows in it have partial aggregates where they can. Both inputs of a
+join are merged into event order within each key, in every step. An inner interval join also takes the equalities of a later `WHERE` as keys of its state,
+unless a filter up to that one can fail. They do not change the result key.
+
+| inputs | what moves |
+| --- | --- |
+| both grouped alike by a join key: by an earlier operator, or by `'partitioned-by'` with one partitioner and partition count | nothing |
+| one grouped by a join key, on at least 16 partitions or by a hash | the other |
+| otherwise | both, by the hash of the keys; to one task if there are none |
+
+### Statistics
+
+The planner evaluates a query's filters, joins and keys on a sample of about 16,000 recent rows. Readers refresh it every
+10 s. If there is none from the last minute, `CREATE QUERY` and `EXPLAIN` sample the topic. With fewer than 500 rows, the
+planner assumes 1,000 keys and selectivities of 1/10 for an equality and 1/3 for a range. It always assumes those for
+conditions on aggregates. Statistics are held in the leader's memory.
+
+`ANALYZE [table]` samples the topic now, and returns one row per column:
+
+| field | meaning |
+| --- | --- |
+| `events_per_second` | The rate in event time, which reading a backlog does not change |
+| `distinct_values` | For `VARCHAR` while queries run, a count over all rows read, within about 5%. Otherwise an extrapolation, which is low for a long tail and NULL if no sampled value repeats. |
+| `null_percent`, `frequent_values` | Shares of the sample |
+| `partition_correlation_percent` | 100 if the value determines the source partition or the reverse, and 0 if they are independent |
+
+A task that does not answer `EXPLAIN ANALYZE` within 3 s is left out, and `Profiled shards` counts the shards of the others.

@@ -32,36 +32,36 @@ Misses come first. A target counts as met by the worst of three runs, so a resul
 
 | case | target | measured | result |
 | --- | --- | --- | --- |
-| main job and a mix on separate machines | worst query's p99 of 2 s for ten minutes | [4.8 and 9.2 s](../docs/scale.md#separate-machines) | **missed** |
+| main job and a mix on separate machines | worst query's p99 of 2 s for ten minutes | [4.8 and 9.2 s](#separate-machines) | **missed** |
 | 200 one-core workers, from the start | worst query's p99 of 1.5 s | [69 s by default, and more in one exchange](separate-machines.md#200-one-core-workers) | **missed** |
 | every mix on 8 cores | 2M events/s within 2 s | [314,000 for the worst, and 992,000 for a typical one](#longer-logs), on preloaded logs | **missed** |
 | efficiency of the mixes | geometric mean of 400,000 in steady state | [89,000 from a cold start](#mixes); 139,000 for a typical one in steady state | **missed** |
 | the same against release 0.1.0 | 8 times | 1.9 times; 2.0 for that typical one | **missed** |
 | efficiency of the main job | twice that of release 0.1.0 | [0.93 to 0.97 times](#the-main-job-on-a-preloaded-log) | **missed; slower than that release** |
-| Nexmark | 5 times Flink's efficiency on each query | [1.4 to 5.4 times](../docs/nexmark.md#comparison-with-flink) | **missed**, except on q11 |
-| start of a new cluster | no result above 2 s | [1.96 to 2.4 s](../docs/standbys.md#measurements) | **missed** in two of three runs |
-| one of 200 workers killed, without a standby | output within 5 s | [10 s](../docs/scale.md#200-workers) | **missed** |
+| Nexmark | 5 times Flink's efficiency on each query | [1.4 to 5.4 times](#nexmark) | **missed**, except on q11 |
+| start of a new cluster | no result above 2 s | [1.96 to 2.4 s](#standbys) | **missed** in two of three runs |
+| one of 200 workers killed, without a standby | output within 5 s | [10 s](#200-workers) | **missed** |
 | main job at 2M events/s for ten minutes | 2 worker cores | [3, measured for one minute](#latency-at-a-fixed-rate) | **missed** |
 | JSON in and out | 500 ns per event more than Avro | [720 ns, and 650 in the second half](#cores-and-formats) | **missed** |
-| all nodes, with brokers | 5 cores; 3 at 250,000 events/s with JSON | [6.8](#latency-at-a-fixed-rate); [4.1](../docs/sizing.md#brokers) | **missed** |
+| all nodes, with brokers | 5 cores; 3 at 250,000 events/s with JSON | [6.8](#latency-at-a-fixed-rate); [4.1](#brokers) | **missed** |
 | scaling from 2 to 16 cores | 85% of linear | [68%](#cores-and-formats); not measured for mixes | **missed** |
 | default local cluster | worst query's p99 of 1 s at 500,000 events/s | [0.7 to 4.6 s](#default-local-cluster) | **missed** in one run of three |
-| worker killed or paused, with a standby | no result above 2 s; a gap of 1 s | [1.6 s and 0.7 s in two runs; 3.8 s for a kill in a third, on a busy machine](../docs/standbys.md#measurements) | **missed** in one run of three |
-| rolling restart, added worker | no result above 2 s | [1.4 s](../docs/standbys.md#measurements) | met in two runs |
+| worker killed or paused, with a standby | no result above 2 s; a gap of 1 s | [1.6 s and 0.7 s in two runs; 3.8 s for a kill in a third, on a busy machine](#standbys) | **missed** in one run of three |
+| rolling restart, added worker | no result above 2 s | [1.4 s](#standbys) | met in two runs |
 | 30 `ASOF` queries on 4 cores | worst query's p99 of 2 s | [777 ms](#trades-joined-to-quotes) | met in one run |
 
-These were measured only on [release 0.1.0](first-release-measurements.md). [Guarantees](../docs/guarantees.md#stall-per-fault) has the other faults.
+These were measured only on [release 0.1.0](first-release-measurements.md). [Guarantees](#stall-per-fault) has the other faults.
 
 | case | target | release 0.1.0 | source |
 | --- | --- | --- | --- |
-| 1,000 nodes | worst query's p99 of 1 s | **2.7 s** | [scale](../docs/scale.md#200-workers) |
+| 1,000 nodes | worst query's p99 of 1 s | **2.7 s** | [scale](#200-workers) |
 | worst query's p99 on 12 cores | 250 ms | **358 ms**; [other rates](images/latency.svg) | `latency-2000000`, `scripts/plot-latency` |
 | 1 s at 10M events/s | no result above 2 s | at most 900 ms | `faults` |
 | worker killed, without a standby | | a gap of 3.2 s | `faults` |
 | coordinator killed | no pause; SQL in 10 s | a gap of 181 ms; 4.1 s | `coordinator` |
 | source paused for 10 or 60 s | 64 MiB more per worker; the 10 s drained in 10 s | at most 22 MiB; 3 s | `pause-10s`, `pause-60s` |
-| hot key at 8% and 50% | busiest task at 1.5 times the mean | met | [hot keys](../docs/hot-keys.md#balance) |
-| `auto` partitioning | within 10% of the best strategy | met | [planner](../docs/planner.md#auto-against-forced-strategies) |
+| hot key at 8% and 50% | busiest task at 1.5 times the mean | met | [hot keys](#balance) |
+| `auto` partitioning | within 10% of the best strategy | met | [planner](#auto-against-forced-strategies) |
 
 ## Latency at a fixed rate
 
@@ -151,7 +151,7 @@ Two of these cases also ran alone on the VM, with the releases alternating. Rele
 | 42867 | 477, 423, 498 | 430, 490, 473 |
 
 **No mix with 500,000 keys reached a steady state**, because its frames fill for many minutes. Seed 42867 became several times slower during its run, probably
-because its state [moved to disk](../docs/memory.md#state-on-disk). It was not run with the 32 GiB that the target allows.
+because its state [moved to disk](state-store.md#state-on-disk). It was not run with the 32 GiB that the target allows.
 
 ## Trades joined to quotes
 
@@ -174,7 +174,7 @@ With the same faults at 22,000 events/s, every row of all 30 queries did.
 ./bullpen bench --data-dir DIRECTORY --rate 500000 --duration 95s --warm-up 30s --sample-queries 2 --sample-keys 0.002
 ```
 
-Its one broker [syncs every record](../docs/kafka.md#write-ahead-log). All nodes, the generator and the consumer shared 8 AMD EPYC vCPUs. The runs
+Its one broker [syncs every record](kafka-safety.md#write-ahead-log). All nodes, the generator and the consumer shared 8 AMD EPYC vCPUs. The runs
 of the first row measured 65 s, and the others 25 s. In the first run, on a new VM, a worker missed its heartbeats, and the recovery outlasted the warm-up.
 
 | disk | events/s | worst query's p99 of each run, ms | broker cores |
@@ -250,7 +250,7 @@ several times that for a mix. The single broker of `bullpen cluster start` [writ
 
 ## Separate machines
 
-Each column is **one run** of ten minutes at 2M events/s from the first record, with default options and [16 brokers](../docs/benchmark.md#a-whole-cluster-on-separate-machines). Samples of the output equal the reference.
+Each column is **one run** of ten minutes at 2M events/s from the first record, with default options and [16 brokers](../docs/benchmark.md#several-hosts). Samples of the output equal the reference.
 
 | | target | `standard.sql` | mix 42864 |
 | --- | --- | --- | --- |
@@ -298,7 +298,7 @@ The queries are mix 5 with `QUERY_COUNT = 3000`, and write about 20 rows per eve
 | 16 | 16 | 3 | 1,000,000 | none after about 15 s | | stopped |
 
 So 3.75 times the workers did 3.2 times the work, though **neither held 2 s**. The third run overloaded the network until workers missed their heartbeats.
-Release 0.2.0 then restarted its dataflows continually. Today's [handling of overload](../docs/guarantees.md#stall-per-fault) has been measured only on one machine.
+Release 0.2.0 then restarted its dataflows continually. Today's [handling of overload](#stall-per-fault) has been measured only on one machine.
 
 ## Three brokers with logs on disk
 
@@ -382,7 +382,7 @@ In these runs of `standard.sql`, one of four workers was stopped for 270 ms of e
 
 ## Stall per fault
 
-Measured without a [standby](../docs/standbys.md#measurements), with `standard.sql` at **20,000 trades/s** over 200 symbols, and a second stream at 5,000: three brokers, two coordinators, three one-thread
+Measured without a [standby](#standbys), with `standard.sql` at **20,000 trades/s** over 200 symbols, and a second stream at 5,000: three brokers, two coordinators, three one-thread
 workers and the clients, together on 8 cores of an AMD EPYC virtual machine. Each figure is from one
 fault, in seconds. The targets are for 2,000,000 trades/s on 12 worker cores. At that rate, only a
 [killed worker and a killed coordinator](../docs/performance.md) have been measured without a standby.
@@ -579,7 +579,7 @@ interns every string that it reads, which gains nothing on Nexmark's random text
 - This is **one run** of `scripts/compare-nexmark` on a VM with 32 AMD EPYC vCPUs. Eight queries ran at once, each on four cores with its own broker, whose log was in memory.
   The load of the others varied, and in another run Flink's figures were 0.65 to 1.25 times these.
 - Both engines ran the same SQL with two tasks and 6 GB of heap. They read the same Avro topics of 8 partitions, with 150,000 events per second of event time, and wrote Avro exactly once.
-- A figure is the records read per CPU-second in the second half of a run, of the worker and coordinator or of [Flink's process](../docs/flink.md#what-is-measured).
+- A figure is the records read per CPU-second in the second half of a run, of the worker and coordinator or of [Flink's process](../docs/comparisons.md#apache-flink).
   Bullpen's runs took 11 to 35 s. Flink was stopped after 40 s on q0, q1, q10, q21 and q22.
 - Bullpen's output equalled the reference: for a sample of the keys of q3, q8, q11, q12 and q20, and for all rows of the others. On q2, q5, q7, q13 and q14, Flink wrote as many rows.
 - Bullpen writes a query without a result key to one partition, in event order. Flink writes its rows unordered, without an exchange.
@@ -886,3 +886,24 @@ The summary counts the seeds that reach a feature, here among the 100,000:
 | Replacement that rebuilds its state | 16% |
 | Several query groups | 12% |
 | Suspension for a worker's total state | 11% |
+
+## Regressions against 0.3.0
+
+These were measured on builds of 0.4.0 before its last tuning.
+
+- A single short `ROWS` frame takes up to 1.8 times the CPU time until it is warm, and the smallest joins up to 1.5 times. `HOP` and `CUMULATE` over few keys take up to 20 ns more per row.
+- Checkpoints upload the whole record of each changed key, so those of joins, sessions, top rows and quiet frames can be several times as large. The default interval grows with them, to at most 60 s, so a recovery with one copy replays more.
+- Replicas send up to three times the bytes of a single copy.
+- Result batches are 10 to 30% larger. The exchange of a plan with few queries takes about 30% more CPU time on 64 workers.
+- With several brokers, the first record of a stream that was silent for seconds can wait 250 ms.
+
+## Figures from the list of known issues
+
+- Results can take over 2 s in healthy operation: [for up to 30 s](#latency-at-a-fixed-rate) when the full rate meets a new cluster, and briefly when another query's operator throws, or a plan changes on busy cores. Start the feed before you need its results, and leave spare cores. ([K38](bugs/K38-latency-between-faults.md), [K40](bugs/K40-default-cluster-latency.md), [K41](bugs/K41-failure-restarts-dataflow.md))
+- [Large clusters](../docs/scale.md) have missed 2 s: a p99 above a minute when the full rate met 200 new one-core workers, and 2.7 s on 1,000 nodes or with slow brokers. Three bundled brokers that [sync each write](../docs/kafka.md#bundled-broker), as by default, had a median of 5.3 s. Set `'parallelism'`, and size the brokers. ([K39](bugs/K39-too-few-tasks-on-200-workers.md), [K40](bugs/K40-default-cluster-latency.md))
+- After a restart of all nodes, output resumes in about a minute, against 40 s in 0.1.0. Restart nodes one at a time. ([K42](bugs/K42-slower-recovery.md))
+- A copy of more than 32 tasks has a standby instead of replicas, so one slow worker in each copy delays results. If both copies of one task are slow, results wait for a third: over 8 s at 2,000,000 events/s. ([design](replicas.md))
+- Without a standby, a slow worker delays results by about 4 s, until its tasks have moved. A slow link between just two workers is then not recognized. Provide workers for a standby. ([design](slow-workers.md))
+- With one copy, a killed worker's shards replay from the last checkpoint, which delayed results by 5 s with 5 million keys. All shards do if the plan has split keys or time slices, or has changed since then; that took 7.5 s at 2,000,000 events/s. Provide workers for a second copy, or shorten `'checkpoint-interval'`. ([design](shard-map.md))
+- On [virtual machines](#separate-machines) at 2,000,000 events/s, results took up to 10 s while one broker or worker lost half of its CPU time, and 7 s with 50 ms added to one broker. A full collection can replace a healthy worker. Use dedicated cores. ([runs](separate-machines.md))
+- 10,000 subscribers on four cores get a row up to 0.2 s after its commit. Add a coordinator. ([design](fan-out.md))

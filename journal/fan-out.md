@@ -27,7 +27,7 @@ stable offset, where a new subscriber begins. The tail is now lowered to it.
 | First | 175 ms | 345 ms | 60 µs, 30 µs | 55 ms/s |
 | `COPY` text without escaping where none is needed, hashes kept beside the links, larger chunks, no timer without authentication | 123 ms | 248 ms | 43 µs, 24 µs | 30 ms/s |
 
-An otherwise idle machine gave [the same delays](../docs/indexes.md#measurements). Transparent huge pages saved no CPU time.
+An otherwise idle machine gave [the same delays](earlier-measurements.md#indexes-and-subscribers). Transparent huge pages saved no CPU time.
 
 The delay is the CPU time of a burst divided by the cores, because all bars of a second become visible together. One write to a loopback socket
 costs 15 to 19 µs in the kernel, so 10,000 of them take about 43 ms of 4 cores whatever the server does.

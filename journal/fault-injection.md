@@ -126,3 +126,26 @@ Seven kills of the whole cluster have passed since. That alone is weak evidence,
   the worker was excluded for longer than its restart took.
 - A restart of all nodes takes about 30 s on 8 cores: 14 s for the brokers, 7 s more for the coordinators, and 3 s for the
   old lease.
+
+## The fault test in release 0.4.0
+
+| Command | Checks |
+| --- | --- |
+| `scripts/fault-test --seed 1 --duration 10m` | Real processes under the faults above and Kafka's three client quotas; `--faults N`, `--kinds` and `--rate` select others, see `--help` |
+| `scripts/fault-test --workers 4 --replicas 2` | The same with a [standby](../docs/scale.md#copies), which must be current again before each fault |
+| `scripts/fault-test --automatic --interval-join` | The same with the default `'parallelism'` and `'replicas'`, a view and an interval join |
+| `scripts/fault-test --kafka-libraries "$(scripts/download-kafka 3.9.1)"` | The same against unmodified brokers of another Kafka release |
+| `scripts/simulate 0 1000` | 1,000 seeds of the [deterministic simulation](../docs/testing.md#deterministic-simulation) |
+| `scripts/test` | Among the rest, a fixed set of simulated seeds and six faults on real processes |
+
+The fault test needs Linux and about 6 GB of memory. As root, with `ip`, `tc`, `unshare` and `nsenter`, it gives each node a
+private network namespace; otherwise it skips network and disk faults and says so. The feed has late and invalid records,
+aborted transactions and rows that divide by zero. Two clients create, replace and drop queries and update sectors
+throughout. One symbol has half of the trades and changes every 20 s, so keys are split and the plan changes.
+An `ASOF JOIN` and a union read a second stream. Four further faults pause that stream, delete its archived records and restart all workers, delete a result topic, and drop another table's only query just after a worker is paused.
+Output must resume while each fault lasts, unless all nodes are down. At half of the bandwidth that the workers need, no dataflow may restart, and output may stall for at most 10 s.
+
+Stock Kafka clients record each acknowledgement and each committed record as it arrives, and the audit checks that
+history, not the brokers' final contents. On a small or busy machine pass `--ignore-latency`. A seed fixes the trades and
+the order of the faults, but not their timing. `timeline.txt` in the run's directory lists the faults, the statements and
+the highest latency of each second.

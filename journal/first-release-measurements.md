@@ -39,16 +39,16 @@ and the other schemas miss their targets, and a single broker that syncs each wr
 | coordinator killed | no output pause; SQL in 10 s | longest gap of one query 181 ms; SQL after 4.1 s | `coordinator`, 5ca0db7 | met |
 | source paused for 10 s | 256 MB; no additional late record; drained in 10 s | at most 11 MiB more resident and 8 MiB more live heap per worker; 101 late records per million, where the feed delays 100 on average; 3 s | `pause-10s` | met |
 | source paused for 60 s | no further memory | at most 22 MiB more resident and 4 MiB more live heap per worker; 100 late records per million; drained in 30 s | `pause-60s` | met |
-| hot key at 8% and 50% | 1.5 times the mean, 16 to 200 workers | 1.08 to 1.44 | [hot keys](../docs/hot-keys.md#balance), [scale](#200-and-1000-nodes) | met |
+| hot key at 8% and 50% | 1.5 times the mean, 16 to 200 workers | 1.08 to 1.44 | [hot keys](earlier-measurements.md#balance), [scale](#200-and-1000-nodes) | met |
 | checkpoint across 200 x 200 | 2 s | at most 1,913 ms on 200 machines; 1,231 and 2,270 ms in two earlier runs | [scale](#200-and-1000-nodes) | met narrowly; **missed** in one run of three |
 | | p99 within 10% of no checkpoints | 11% below; 4% above in the preceding run | [scale](scale.md#all-runs-with-and-without-checkpoints) | met, within the noise |
-| planner | `auto` within 10% of the best | at least 96% of the best rate | [planner](../docs/planner.md#auto-against-forced-strategies) | met |
+| planner | `auto` within 10% of the best | at least 96% of the best rate | [planner](earlier-measurements.md#auto-against-forced-strategies) | met |
 | scaling, 2 to 16 cores | 80% of linear | 63% | `profile-scaling-2`, `profile-scaling-16` | **missed** |
 | scaling, 200 workers | correct, within 2 s | correct; 2,445 ms; 1,493 and 1,859 ms in two earlier runs | [scale](#200-and-1000-nodes) | **missed** in the latest run |
 | scaling, 1,000 nodes | correct, within 2 s | correct in a small sample; 2,669 ms | [scale](#200-and-1000-nodes) | **missed** |
-| 1,000 queries, 1M keys | create or drop in 1 s; others within 2 s | 709 ms; 1,010 to 2,529 ms, at up to 500,000 events/s | [query lifecycle](../docs/query-lifecycle.md#speed-of-create-and-drop) | **missed** in one run of three |
+| 1,000 queries, 1M keys | create or drop in 1 s; others within 2 s | 709 ms; 1,010 to 2,529 ms, at up to 500,000 events/s | [query lifecycle](earlier-measurements.md#speed-of-create-and-drop) | **missed** in one run of three |
 
-Rows whose source is another page were measured at earlier commits, except Flink's. [Guarantees](../docs/guarantees.md) has the results
+Rows whose source is another page were measured at earlier commits, except Flink's. [Another file](earlier-measurements.md#stall-per-fault) has the results
 of random faults.
 
 ## Latency at a fixed rate
@@ -244,4 +244,4 @@ are 2 to 3 s apart, and their time targets were set for 12 cores on one machine.
 
 Latency covers 50 random queries, because the one client's network cannot carry all results. Each worker compiles code on its
 one core, so on 200 workers a cold start takes 40 to 75 s to stay under 2 s. The 50% symbol was measured only
-[on one machine](../docs/hot-keys.md).
+[on one machine](../docs/scale.md#hot-keys).

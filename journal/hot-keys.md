@@ -107,3 +107,100 @@ task that computed them; that cost was not measured.
 - With one `OVER` operator and 200 tasks, the busiest task uses twice the mean CPU time although rows are even. The combining
   stage costs about 28 ns per event in all, so the hottest key's combiner is the likely cause. A two-level scan would divide it.
 - A bounded `RANGE` frame is never split automatically, because its row count is unknown to the planner.
+
+## Rules in release 0.4.0
+
+| case | what happens |
+| --- | --- |
+| strategy `key`, a frequent key that fits its worker | The worker's threads run [different queries](#division-by-query) on it. There is nothing to configure. |
+| the same, if it overloads a worker, or one of its operators overloads a thread | The coordinator splits it into [slices](#slices). |
+| the same, under a [frame that cannot be split](../docs/scale.md#hot-keys) | [Operator groups](#operator-groups) run different queries on that key in different shards. |
+| strategy `time` | Every row is routed by time. It suits `OVER` with few keys or none, and queries without `OVER` or a window. |
+| a few shards read most rows | If their first stage is expensive, the coordinator routes all rows by time directly after the scan. |
+| one partition has two thirds of a reader's backlog | Up to four idle tasks of the same worker decode its record batches, and the reader applies the watermark and routes the rows. `EXPLAIN` names such a reader at the scan, and `shared_records` in `SHOW TASKS` counts the records. Catch-up dataflows, tables with `ARRAY` columns and records above 2 KiB are excluded. |
+
+`EXPLAIN QUERY` shows the split keys, and `SHOW TASKS` has `plan_version` and each task's `computed_rows`.
+
+```
+Exchange routing=hash[symbol] split_by_time=['A' 50.0%, 'B' 8.0%] task_weights=0.41..1.12 merge=[symbol, event order]
+```
+
+### Division by query
+
+At a checkpoint, a shard divides the operators behind an exchange if they took more than 1.05 times a thread's share of the task's time. Each part gets
+about 0.6 of a share, by the measured time of its operators. The parts are united again below 0.7 in total. `divisions` in `SHOW TASKS` counts both changes, which become rarer if they
+repeat. This applies to any operator, including `EMA`, `RANGE` frames, sessions and joins.
+
+An operator stays with those that read its results. The frames of one key set are one operator, unless they are in different [operator groups](#operator-groups).
+An exchange with slices is not divided, and while a plan has any, the others change their division only with the plan.
+
+### Slices
+
+The split keys form one layer per 16 shards, and at most four. A layer covers the shards in proportion to their **weights**, which are
+lower for shards with more other work: a heavy source partition, or keys that stay unsplit in any exchange. No weight exceeds 4/3. A key gets a range of its layer in proportion to its share,
+and each step's time interval is spread over that range. Earlier **slices** go to lower shard indexes. A writer concatenates what it receives in shard order, which restores
+the key's order without a merge.
+
+For a window, a slice's shard aggregates panes and sends them to the key's owner. Where `EXPLAIN` shows
+`split_keys_to` on the pane, the other keys pass no exchange. `OVER` takes two more message rounds:
+
+1. A shard reduces its slice to a **tail**: the rows of its last frame, or the aggregate for an unbounded frame.
+2. A **combiner** in the key's own shard takes the tails in order. It returns to each slice its **boundary**, the
+   state before it. At a cut, it sends the final state to the owner.
+3. All shards compute their slices in parallel.
+
+Windows run during those rounds, so a step of `standard.sql` has four rounds with split keys, and three without.
+
+An `ASOF` join slices both inputs alike, and needs no further round. Each sender copies its last right row of each slice to the key's other slices and to
+the owner, so every slice has the row that precedes it. In the first step of a plan, the owner sends its stored row to all shards.
+
+At a cut, the owner has all state of its keys. Checkpoints, recovery and plan changes therefore move nothing for a split.
+
+### Operator groups
+
+An `OVER` operator that needs all rows of a key shares no state with those that can be split. The owner of a split key receives a copy
+of that key's rows for it. When such a query is created, it joins the first **operator group** of its routing key that has room.
+A group is full when, at 2,000,000 events/s or the measured rate if higher, it would cost its busiest shard 0.2 cores more than the mean.
+Without statistics, that shard is assumed to have 15% of the rows beyond its fair share. There are at most as many groups as shards.
+
+Group 1 uses the common exchange. Each further group has an exchange of its own, whose `offset` moves every key by that fraction of the shards.
+A query keeps its group, because that determines where its state is.
+
+```
+Operator group: 2 (its keys cannot be split by time, so each group routes a key to another shard)
+    Exchange routing=hash[venue] offset=0.5 merge=[venue, event order]
+```
+
+### Plan versions
+
+The coordinator predicts the CPU time of the busiest thread from the plan's costs and the readers' samples of the last two seconds. That is the mean over a shard's
+shards, or the time of the largest operator in one shard if that is more. For each routing
+key it tries to split the 1, 2, 4 and so on most frequent values, down to those with 4% of a shard's fair share, and prices their boundaries and the filters that frames and windows can no longer share.
+A change is recorded in the catalog as a **plan version**, which starts at a cut. The plan alone routes a row; no sender reacts to the queues or the speed of its receivers.
+
+| predicted time of the busiest thread | action |
+| --- | --- |
+| without a split, above 1.1 times that of the best split | Split. |
+| at least 1.15 times that of the best split, or any value once a frequent split key has vanished | Replace the split. |
+| no higher without a split | Remove the split. |
+
+A key with few values often stays unsplit, because the slices of another key compensate for it. A stream below about 40 rows per shard and second keeps its plan.
+After a dataflow's first records, and once latency has fallen back under 2 s after a backlog, a change waits, for at most 10 s, until latency has been under 0.6 s for 3 s.
+Changes and merges are at least 2 s apart.
+
+### Limits
+
+| limit | consequence |
+| --- | --- |
+| `EMA`, and `COUNT(DISTINCT)` or a percentile over an unbounded frame | They run at the key's owner, and `time` is an error. |
+| Bounded `RANGE` frames, and frames above 4,096 rows | Under `key` they run at the owner. `time` accepts them, but copies a whole frame to every slice in every step. |
+| `LATEST` | Its keys are not split. Without a horizon, the readers drop the rows of a hot key that no snapshot can select. |
+| An `OVER` on the results of another | It runs at the owner. |
+| An interval join; an `ASOF` join with several keys, a shifted time, or an input other than filtered source rows | It runs at the owner. |
+| A key that is an expression or a joined column | It is not split automatically. `time` applies. |
+| Rows with equal event times | They are in one slice, so timestamps must be much finer than a step. |
+
+One result key belongs to one Kafka partition, which has one writer. Slices encode rows in parallel, but that writer
+alone copies them into batches and sends them, and one broker appends them. A key's output therefore cannot exceed the
+throughput of one partition, however many shards compute it. Writers are rotated by the query's name, so other queries mostly
+use other writers. On a `'partitioned-by'` table they stay with the shards that own the key.

@@ -42,7 +42,7 @@ An unclean leader election was not run. It truncates a log as the restore does.
 | Compare the returned offset with the ordinal | It finds the duplicate, but consumers have read it by then |
 | Keep the producer alive | That takes records, which consumers of a sparse result topic would see. A stopped cluster writes none |
 | Require a long expiry and unlimited retention | Users set the retention of result topics. The expiry is a setting of a cluster that we may not be able to read |
-| Bound the age of a batch with `message.timestamp.before.max.ms` | The most promising, and not built: the broker then refuses a stale request itself. It depends on the clocks, on a topic setting that users can change, and on nobody deleting recent records. It also [breaks the markers](../docs/kafka.md#a-topic-that-refuses-markers) of any transactional writer of that topic |
+| Bound the age of a batch with `message.timestamp.before.max.ms` | The most promising, and not built: the broker then refuses a stale request itself. It depends on the clocks, on a topic setting that users can change, and on nobody deleting recent records. It also [breaks the markers](kafka-safety.md#a-topic-that-refuses-markers) of any transactional writer of that topic |
 
 A transactional write has no such hole. The leader asks the coordinator about each transaction's first batch, and a coordinator that has forgotten the ID refuses it.
 

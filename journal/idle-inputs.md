@@ -71,3 +71,36 @@ After an outage of Kafka, producers still get their time to reconnect (K11). The
 
 A reader that has stopped does not learn that its partition grows, so `WaitingBacklogs` lists the offsets. My first trigger needed a dataflow that commits nothing, and missed an input that advances
 slowly. The idle monitor at first took the pass's readers for the dataflow's, saw no backlog, and waited for one more timeout.
+
+## Rules in release 0.4.0
+
+These complete [the semantics](../docs/semantics.md#silent-partitions). The time in which a reader is behind does not count as idle, unless another partition's backlog also continues for that long in event time.
+
+The watermarks are those at the end of the topic, not those of the readers, so an idle partition limits no throughput. Advances are half the timeout apart, at least 0.1 s and at most 1 s.
+So a silent input adds at most the timeout to the latency, plus one catalog transaction. The last two rules never pass the current time less the allowed lateness; with `'max-future-skew' = 'off'`, the second can.
+
+Each advance records the stream's delay, so a new leader continues the same clock. If no leader has done so since the last record, its Kafka timestamp counts as its arrival.
+A `CreateTime` may be that of a paused backfill, so it moves the watermark only until the pending results are final, such as to the end of the last window. The rest of that
+window is then late, so leave the option off during a backfill that pauses. With `'max-future-skew' = 'off'`, the time counts from the end of the timeout instead.
+
+An outage is not idleness, and neither is the time that a producer with default settings may need to reconnect. Idle partitions hold the output meanwhile:
+
+| After | The timeout starts again in |
+| --- | --- |
+| A failed or delayed answer from Kafka, or a lack of in-sync replicas | 12 s, plus its duration up to 60 s |
+| Another broker has become the leader of a source partition | 72 s |
+| A pause of the coordinator | At once if the readers have had no delayed answer, and otherwise as after one |
+| A coordinator has become the leader | 12 s if the readers have had a delayed answer or have just started, or 72 s if a replica of the source is out of sync. Otherwise it continues. |
+
+Each advance pauses the readers for one catalog transaction and needs a leader, so heartbeats are the better choice for a partition that is always silent. Advances are rarer in these cases:
+
+| Case | Time between advances |
+| --- | --- |
+| The readers are behind | Half of their lag |
+| All partitions are idle, no query joins streams or has a union, and all rows and windows are final | A twentieth of the idle time, up to 1 minute |
+| Two advances in a row were slow | Three times the shorter duration, up to 15 s |
+
+Under a [quota](../docs/kafka.md#quotas), idle partitions follow the readers' watermarks.
+
+The catalog keeps one advance per partition for each [interval between marks](../docs/query-lifecycle.md#start). If the partition has a late or rejected record
+in that interval, it keeps one for each time that the partition fell idle, until retention removes those offsets.

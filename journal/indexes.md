@@ -1,7 +1,7 @@
 # Indexes
 
 **Problem.** The latest row of one symbol took a scan of the result topic, at 0.5 to 20 lookups/s. The target was 50,000/s with a p99 of 5 ms on
-4 cores, and twice PostgreSQL's rate. [docs/indexes.md](../docs/indexes.md#measurements) has the figures.
+4 cores, and twice PostgreSQL's rate. [docs/indexes.md](earlier-measurements.md#indexes-and-subscribers) has the figures.
 
 ## Where the rows are
 
@@ -33,3 +33,15 @@ The price of the change is that a lookup of several keys does not see them at on
 
 Other statements go from the event loop to the session's virtual thread and back. A lookup is recognized from its tokens, and answered on the
 event loop when the session is idle. What remains is mostly one `read` and one `write` system call, which PostgreSQL pays too, as does pgbench.
+
+## Rules in release 0.4.0
+
+The leader writes snapshots to the topic `bullpen.indexes.NAME`, which keeps the last two. A coordinator restores the last one, and reads the results after it. So rows
+outlive the retention of the result topic.
+
+A changed index is written again after one second per 2 MiB of all indexes, and at most once a second. It is written sooner when its results
+pause, when a quarter of their retention has passed, and when a restore would replay more than four results per row and 2 million in all.
+
+If results expire before a snapshot has them, because no coordinator ran for their whole retention, the index fails. Drop it and create it again.
+
+`delay_millis` reaches about 400 while no results arrive.

@@ -76,3 +76,13 @@ The tasks restart in a new generation, because their buffered rows lack the colu
 - The archive of waiting records kept only the heartbeat header. With header columns, a replay from it would have read NULL
   where the first run read a value. Found by reading every implementation of `RecordCursor`.
 - The string cache assumed at most 256 values per batch, which arrays exceed. The first test with an array of strings failed.
+
+## Rules in release 0.4.0
+
+The coordinator asks the registry twice, a second apart, before it records an ID as missing.
+
+Each such second decides up to 2,048 missing IDs in every waiting partition. From 64 IDs on, as with records that lack the prefix, two
+listings of `GET /schemas` decide the partition's whole backlog of IDs that are over a million above the registry's. If a listing fails, or omits a schema that is found to exist, each ID is requested.
+
+JSON decodes fastest when most records of a partition have the same members in the same order. Every column is validated and its numbers are
+converted, whether or not a query reads it.

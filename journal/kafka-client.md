@@ -130,3 +130,33 @@ transactions. A slow test confirms that with three brokers.
 
 Deleting up to each checkpoint without copies would be simpler, but a task that commits nothing for a while keeps its only
 record there. A copy can follow a newer original in the log, so an original always wins.
+
+## Rules in release 0.4.0
+
+| subject | behavior |
+| --- | --- |
+| lz4 | standard frames. A result is matched only against the last one of its length, which takes a third of the time of the lz4 library and 10 to 30% more bytes. A topic uses the library while samples show that it saves a fifth of the uncompressed size |
+| idle topics | a fetch waits for an eighth of the time since the last record, from 50 to 500 ms. With several brokers, the first record after a silence can wait for half of that |
+| busy broker | a request waits `request.timeout.ms`, 10 s by default, and its two retries twice and four times as long |
+| failed broker | a request ends when two other brokers, and most that answer, no longer list its broker; it is retried at the current leader for `default.api.timeout.ms`, 60 s by default |
+| connections | `reconnect.backoff.ms` (20 ms by default), `socket.connection.setup.timeout.ms` (3 s) and `retry.backoff.ms` (2 ms, growing to 100 ms). One that you set is constant, unless you also set its `.max.ms` |
+| clock changes | request timeouts and retries use the monotonic clock |
+| unknown server error | a read is retried, because tiered storage reports a full queue in this way |
+| one commit | one request that adds the partitions (omitted with one broker and protocol version 2), the records to all leaders at once, then the commit |
+| lost input | an offset that was deleted, truncated or compacted is an error at once; a topic that is missing or has another ID, after 5 s, or 0.1 s for a writer |
+
+### Transactions
+
+Each transaction has a producer epoch of its own, so a delayed request or marker cannot affect the next one.
+
+| cluster | protocol | replicated writes per commit |
+| --- | --- | --- |
+| 4.2 or later with `transaction.version=2` | version 2, in which the commit increments the epoch | 5 |
+| any other | the earlier protocol, and a request for the next epoch after each commit, which Kafka denies to a fenced writer | 6 |
+
+A result waits for four of these writes: the partitions, the records, the decision and the markers. A task commits under two transactional
+IDs in turn, so its next transaction begins after the third.
+
+Kafka 4.0 and 4.1 get the earlier protocol because their version 2 accepts a delayed marker of the previous transaction
+(KAFKA-19446). With that protocol, a transaction coordinator that fails while it grants an epoch can restart the dataflow.
+No transaction uses the last four epochs, in which Kafka before 4.3 can block a writer forever (KAFKA-20090, KAFKA-20310).

@@ -76,3 +76,20 @@ Two equal delays of whole seconds now identify it.
 
 The leader's transactions, mostly its lease, were then 78 of the 184 requests to the busiest broker. A longer lease was not built,
 because a standby that talks to other brokers does not see the quota, and would take over.
+
+## Rules in release 0.4.0
+
+| quota | effect |
+| --- | --- |
+| `consumer_byte_rate` | Readers wait and request less, so the source lag grows. Only the partitions that hold the watermark are read, key splits stay as they are, and queries that catch up and the [archive](../docs/kafka.md#records-that-wait) pause for up to 16 s between fetches, except while the archive copies expiring records of a dataflow that is stalled or needs archived ones. A quota applies per broker, so the broker with the most input sets the pace. A statement that samples the source fails after 10 s of delays, or 2 s if the quota was exceeded before it. Kafka never returns a batch that exceeds ten seconds of the quota |
+| `producer_byte_rate` | Writers and statements wait before a transaction. After its first delay, a node raises its transaction timeout to 15 minutes, or what `transaction.max.timeout.ms` allows. A transaction that takes longer than its timeout restarts the dataflow. The leader's lease writes no records, so it is not delayed |
+| `request_percentage` | Each request waits up to a second, and Kafka refuses every fetch while the quota is exceeded. Readers therefore wait up to 24 s between fetches (the archive about 1 s, and only after a refusal), the leader renews its lease every 5 s, and coordinators poll every 30 s, which delays a standby's takeover and suspends `'idle-timeout'`. That ends about 30 s after the last delay. Output stops if a broker allows fewer requests than the lease and those fetches need |
+
+If a topic policy refuses Bullpen's settings, it finds the nearest permitted ones and logs them.
+
+| setting | alternative |
+| --- | --- |
+| `segment.bytes` | doubled until it is accepted, or the default; old positions and checkpoints then occupy more disk space |
+| `max.message.bytes` | 8, 4 or 2 MiB, or the default; Kafka then refuses a larger record |
+| a [safe setting](../docs/kafka.md#topic-settings) | the default, if that is safe. Otherwise the creation fails and names the setting, unless the coordinator has `--unsafe-topics keep` |
+| retention, `cleanup.policy` | none: the creation fails with the service's message |

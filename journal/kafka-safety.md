@@ -103,3 +103,70 @@ Each ran once, with `basic.sql` on a loaded machine, so latency was not checked.
 
 A cluster that 8f81eaf created on three brokers, with one replica and unclean elections, continued on the new code. Its
 topics were corrected within 3 s of the first change, and the 7,897 rows of its one query equalled the reference.
+
+## Rules in release 0.4.0
+
+| topic | check |
+| --- | --- |
+| a new topic of Bullpen | It gets these values whatever the cluster's defaults are, and keeps stricter defaults |
+| an existing topic with Bullpen's prefix | A starting coordinator adds the missing replicas, which copies the topic without a throttle, and corrects the settings. It lowers a `min.insync.replicas` that tolerates no failure to a majority, or to the brokers' default if that is higher. If Kafka denies that, it exits and names the change. It corrects again when a second or third broker joins, or a reassignment that was running ends. `--unsafe-topics keep` skips this |
+| a source topic | `CREATE TABLE` refuses compaction, and lists the missing settings in a notice. A loss of records that a query needs [fails](../docs/manual/7-guarantees.md#if-source-records-are-lost) the query, and so does an offset that compaction has removed at any time |
+| `__transaction_state` | A starting coordinator logs the missing settings, if it may describe the topic |
+
+The leader writes a snapshot of the catalog and deletes the records before it, once the changes since the last snapshot
+span an hour and exceed its size. A starting node reads one snapshot and those changes. Leave the topic's retention
+unlimited: a node refuses a catalog that has lost its last snapshot.
+
+### A crash of all brokers
+
+Kafka 4.4 has two defects that can break a transaction when all brokers crash together. They affect every transactional
+producer. The bundled broker makes the first one unlikely and avoids the second.
+
+| defect | effect | handling |
+| --- | --- | --- |
+| A transaction coordinator completes a commit that was never replicated, and its successor aborts it | The transaction is committed in some partitions and aborted in others | Recovery finds this while it fences the writer, and commits copies of the aborted records, so no row is repeated or missing. If retention may have removed them from a result topic, or the topic denies access, its query fails, and `RESUME` accepts that the rows of one commit can repeat or be missing |
+| A coordinator omits the marker of a partition that has no leader | `read_committed` readers of that partition wait, and the writer's next marker decides the outcome | A writer that has lost a connection repeats its last markers before its next commit. Recovery writes the missing markers of a fenced writer. Do not abort such a transaction with `kafka-transactions.sh`, because it may be committed |
+
+### A topic that refuses markers
+
+Kafka cannot end a transaction while one of its topics lacks in-sync replicas. If `message.timestamp.before.max.ms` refuses a marker, it gives up until its transaction
+coordinator moves. Recovery continues after 10 s without that end, once the other topics have their markers. A query whose topic has fewer running replicas than its
+`min.insync.replicas` then [fails](../docs/query-lifecycle.md#when-one-query-fails), and the leader resumes it within 10 s of their return. The other queries stall for about 70 s, because a writer first retries for 60 s.
+
+### Bundled broker
+
+`bullpen broker` is one KRaft node that is both broker and controller. A quorum has one node, or at least three.
+
+| setting | one broker | three or more |
+| --- | --- | --- |
+| replicas | 1 | 3, of which 2 must acknowledge |
+| disk sync | before a record is acknowledged or readable, unless `--sync false`, or `--no-sync` for `cluster start` | the same |
+| failure detection | | 3 s without a heartbeat, or a replica 4 s behind |
+
+Only a sync protects records when several brokers lose power together. A quorum uses Kafka's own syncs, which are
+much slower than the single broker's [write-ahead log](#write-ahead-log): with hundreds of queries on one machine, use one broker.
+On separate machines they [took the median latency to 5.3 s](earlier-measurements.md#results-on-separate-machines). If those have independent power, pass `--sync false`.
+
+Topics are never created automatically. Segments are 64 MiB, and retention is checked every 5 s.
+
+A follower fetches at most every 10 ms, because each fetch examines all of its partitions. That [saves a third to half of the brokers' CPU time](earlier-measurements.md#brokers)
+and adds 30 to 100 ms to a result's latency. `--property bullpen.replica.fetch.interval.ms=0` removes the limit.
+
+In a quorum, a broker that crashed starts only after the controller has fenced its previous process, which takes up to 3 s.
+
+On SIGTERM a broker hands its partitions over first. Without a majority of the quorum it waits up to five minutes for
+that; `bullpen cluster stop` kills it sooner.
+
+#### Write-ahead log
+
+A single broker copies each append to a write-ahead log, so one sync covers all concurrent writes to all partitions. That also applies
+to `acks=1`. After a crash, it restores its segment files from that log before Kafka opens them.
+
+- Each byte is written twice, so the disk needs twice the bandwidth of the topics.
+- The files `write-ahead-v1-*` in the data directory take up to about 1 GiB. After a crash they are the only copy of the latest records:
+  copy or move the directory as a whole. A clean stop empties them, and only then may another Kafka distribution open the directory.
+- With several `log.dirs`, tiered storage, or a `log.flush.interval.messages` other than 1, the broker uses Kafka's own syncs instead.
+
+To test a machine's storage, run the test class `io.bullpen.broker.DurabilityProbe` on another machine with the arguments
+`write HOST:PORT HISTORY_FILE`, cut the broker's power, restart it, and run the class with `check` in place of `write`. It reports each
+record that a producer or a consumer had seen, and that is now missing.

@@ -111,3 +111,62 @@ more queries, which was enough while each statement was its own transaction. A b
 a second time. Since 4f2ae4d, the dataflow also waits for a running `CREATE QUERY`, and four runs of four had one dataflow.
 
 In that repeat, I set the timeout per run too tightly, which stopped the third baseline run.
+
+## The report of `bench` in release 0.4.0
+
+Disk use grows with rate × duration. A paced run of more than three minutes or 250 million events draws its queries at the
+start, and deletes the old results of the workload's other queries. A temporary cluster lives in
+`java.io.tmpdir`, and the run stops when less than 1 GiB is free there. After a failure, the logs of the nodes are kept
+and their directory is printed.
+
+With `--kafka`, a temporary cluster needs a `--prefix` that no cluster has used there.
+
+A running cluster must not have the workload's tables, queries or source topics. The run changes, awaits and verifies only what it has
+created, but its CPU and output figures include the cluster's other queries. The run leaves its tables
+and queries behind, with a watermark one hour after the feed. If the leading coordinator fails during the feed, the run
+tries to reconnect for 30 s and samples no counters meanwhile. CPU figures omit nodes that start or restart during the run.
+
+Run the same command on each host, with its own `--instance` and a `--start` by which the cluster will be ready. Instance 0 creates the tables and queries, writes the history,
+measures Kafka's floor and deletes old records. Each instance writes its share of the partitions, times and verifies its share of the queries, and prints a report. The run's worst query is
+the worst of those reports, and it is verified only if all of them are.
+
+An instance knows the send times of only its own partitions, which overstates latency by their differences.
+
+On virtual machines, record the `steal` column of `/proc/stat` on each host. Debug logging for `io.bullpen.kafka` shows each write of a transaction, and each broker that took over 150 ms.
+
+| section | figure | meaning |
+| --- | --- | --- |
+| `throughput` | `second_half_*` | the rate and that efficiency in the second half of the interval, for the events that the feed scheduled between its first and last committed event time |
+| | `dataflow_generations` | 1, unless there was a recovery or the queries did not share one dataflow |
+| `balance` | `active_workers`, `standby_workers`, `idle_workers` | the workers in each role at the end of the feed |
+| | `p99_ms_by_minute` | the commit p99 of each minute after the warm-up. With `--execute AFTER=SQL`, which runs a statement during the feed, it compares settings within one run |
+| | `p99_ms_of_alternate_minutes` | the commit p99 of minutes 1, 3, 5 and so on together, then of the other minutes |
+| | `peak_1` to `peak_4` | the highest peaks of latency: when, from the start of the feed and in UTC for the nodes' logs; how long above half the peak; and the read rate and CPU use while it built up |
+| `cost` | `*_cores` | CPU seconds per second. `consumer_cores` is the thread that reads results, and `generator_cores` the rest of the `bench` process, including a verification beside the feed |
+| `checkpoints` | | all that completed, also during the warm-up |
+| `correctness` | | what was [compared](../docs/verification.md); the keys of a sample are drawn only after the output is complete, or with `--retention` when the feed starts |
+
+These sections come from `SHOW STEPS` and `SHOW THREADS`, which the run polls every 4 s. A task keeps its last 32 steps, so a backlog's steps are a sample.
+Times of different workers are compared by their wall clocks, so synchronize those to a few milliseconds.
+
+| section | figure | meaning |
+| --- | --- | --- |
+| `latency` | `kafka_floor_*` | the least latency of these brokers under this load. Kafka's own producer commits a record to one partition per broker five times a second, and its consumer reads them. It uses the topic and transactional ID `<prefix>.latency-floor`. Paced runs only. |
+| `steps` | `due_to_announced_*` | from a step's end plus the allowed lateness to its announcement: the producer's delay, the fetch, decoding, and the wait for a step credit |
+| | `announced_to_committed_*` | from there until every task has committed the step |
+| | `limit_ms` | what that would take without waiting: the mean shard's computing in the median step, plus the median floor |
+| | `computing_percent`, `waiting_for_tasks_percent`, `waiting_for_commit_percent` | the parts of the time until 90% of the tasks have committed. The second includes the network and earlier steps, and the third the [commit interval](../docs/architecture.md#output). |
+| `phases_ms` | one line for each stage, the arrival of the `output` at its writers, and the `commit` | medians over the steps, after the announcement: when the first task started, and when half, 90% and all had finished; the mean and the longest time that a task computed |
+| `last_tasks` | `mean_tails_per_step_ms` | the sum of the times from each phase's median task to its last |
+| | `more_rows_percent`, `slower_percent`, `late_start_percent`, `kafka_percent` | that time by its cause: the last task had more rows; took longer for each; got its input or its thread later; or committed later |
+| | `worst_worker*` | the worker that was last for the greatest part of it |
+| `worker_thread_cores` | by thread name | CPU seconds per second of all workers. `work` computes, `protocol` handles messages and commits, `transport` exchanges rows, `ForkJoinPool` is the Kafka client, and `jvm` compiles and collects. |
+| | `tasks_blocked` | threads that had work and did not run: they waited for a core, the disk, a lock or a collection |
+
+`SHOW STEPS` has one row per step and phase, with the columns `start_millis`, `p50_end_millis`, `p90_end_millis`, `last_end_millis`, `mean_busy_millis`,
+`max_busy_millis`, `last_task`, `last_worker` and `last_cause`. It omits a dataflow if one of its workers does not answer within 3 s.
+
+`./bullpen bench-graph` runs the operator graphs of all shards, without Kafka and for one stream. It plans as the coordinator
+does, from a sample of the feed, and prints the exchanges of source rows, the CPU time of each stage, the elapsed time, the busiest task's share, the size
+of the state and a checksum of the results. `--tasks` sets the shards, `--threads` the size of their [pool](../docs/architecture.md#work-items), and `--workers` encodes the rows between that
+many groups of them. With `--batch-steps 20`, steps overlap as in a worker, so the elapsed time shows the throughput. `--help` lists all options.

@@ -147,3 +147,46 @@ That was one run on a shared machine. Its checkpoints took 6.4 s on average and 
 The first rule ended workers that could have continued, in the test of one huge string. Growing buffers now fail while 2 MiB are still free (`HeapMargin`, which was not timed), and
 that test then passed one run of two. The rule also subtracted all live bytes from the old generation, although a large array can stay in the young one. With each pool's own
 free space, the test passed six runs of six. The stress seeds and the kill with four times the memory were not repeated then.
+
+## Rules in release 0.4.0
+
+### The account
+
+The heap has an account of three quarters of the old generation, which is 60% of the heap, after 48 MiB for the process itself. A *share*
+is the account divided by the worker's threads; a shard may exceed it while others use less.
+
+| use | when the account is full |
+| --- | --- |
+| the keys of key tables | only the recent ones stay |
+| the write buffers of windows and sessions | they are written to pages |
+| the caches of `CUMULATE` and `HOP` windows | they shrink to a quarter, and grow back slowly |
+| output that waits for a commit; a quarter of a share is always granted | it goes to disk |
+| rows that wait for the watermark, up to half a share or 256 MiB | the rest is packed into pages |
+| the buffers of exchanges, their key caches up to a quarter of a share, and cached string results | the others make room |
+
+After each full garbage collection, the limit drops by what the live heap holds beyond the reservations, so that both together
+stay within 90% of the old generation. Steps, read-ahead, dictionaries and the pools of free buffers shrink in proportion. A plan with hundreds of columns gets shorter batches, so that
+their buffers take about a quarter of a share.
+
+### A full or failed disk
+
+Pages stay in memory, up to a quarter beyond their limit, and the largest queries are [suspended](../docs/memory.md#what-stops-a-query). If waiting rows or a burst of state exceed that too, the dataflow restarts,
+and the worker is excluded for a growing time. Without another worker, its queries are `failing` until the disk works; nothing is lost.
+
+### Large output
+
+A stage hands its encoded rows to the page store while it runs. They travel to their writers in rounds of about two steps' size, and
+a writer sends one Kafka transaction in parts of that size. It then raises its transaction timeout from 1 minute to 15, or to
+what the brokers allow. All results of one event time are still one transaction per writer.
+
+### An exhausted heap
+
+The account is an estimate, so the heap can still run out.
+
+| event | outcome |
+| --- | --- |
+| The heap is full | The worker frees a reserve of 5% of the old generation, at most 128 MiB, and stops a large task, whose dataflow restarts |
+| An array of 256 KiB or more does not fit, or a buffer of 64 KiB or more would leave less than 2 MiB | Its task or connection stops. An operator's second failure fails its query |
+| Two consecutive full collections leave less than 256 KiB | The worker exits with status 1, because an allocation may have failed on any thread |
+
+`-XX:+ExitOnOutOfMemoryError` would make a worker exit in the second case too, so one query could stop every worker.

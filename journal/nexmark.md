@@ -67,3 +67,21 @@ The reference needs 3 to 23 µs per record of a query that it cannot sample by k
 
 After a pause of quotes, latency rose by one second per second for 9 s, which looked like a stall. But a paused backlog has one send time, so that is how draining it looks.
 Four cores caught up at only about 2.5 million events per second, although 2.45 of them sustain 2.2 million. That has not been profiled.
+
+## The script and the feed in release 0.4.0
+
+| variable of the script | default |
+| --- | --- |
+| `RATE`, `HEAP`, `FLINK_TIMEOUT` | 150000, `6g`, `40s` |
+| `BASE_PORT`, `LOG_DIRECTORY`, `REPORT_DIRECTORY` | 7400, `/dev/shm`, `.build/reports` |
+
+Each kind of event has its own topic. The [generator's](../docs/benchmark.md#the-feed) schedule and disorder apply.
+
+| property | value |
+| --- | --- |
+| persons, auctions, bids | 2%, 6% and 92% of the events, of about 200, 500 and 150 bytes; `extra` is random letters |
+| auction of a bid | the newest whose ID is a multiple of 100, for half of the bids; otherwise one of the last 100 or the next 10 |
+| bidder, seller | likewise for three quarters; otherwise one of the last 1,000 persons or the next 10 |
+| price | log-uniform from 100 to 100,000,000 |
+| channel and URL | one of 4 for half of the bids; otherwise one of 10,000, of which 90% have a `channel_id` |
+| category, state | uniform over 5 and 6 values |

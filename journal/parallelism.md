@@ -59,3 +59,46 @@ their four brokers, whose appends took 2 s, so the ratio of 3.2 describes the wh
 
 **Open:** at twice the rate that 15 workers held, 16 did not degrade but collapsed. Requests took over 2 s, workers were declared lost, and the dataflows had up to 18 generations in 70 s with no output.
 The coordinator meanwhile sent 24 MB/s, and had archived about 0.8 GB, since each stalled dataflow archives the whole source. I suspect that this and the restores delay further heartbeats, but have not shown it.
+
+## Rules in release 0.4.0
+
+A number in a table's `'parallelism'` sets the [shards](../docs/architecture.md#dataflows-tasks-and-steps) of its dataflows, up to one per worker thread. With `'auto'`, the leader takes the
+largest of these figures and rounds it up to a power of two, at least 8, and then to whole workers:
+
+| input | shards |
+| --- | --- |
+| peak load | 4 times the cores that the planner estimates at 2M events/s, or that the tasks have needed for 10 s to keep up with event time. The estimate counts twice on workers of two threads, and four times on those of one. A new dataflow adds a fifth. If that exceeds 8 shards, it doubles them on up to half of the workers |
+| results of a new dataflow | the threads of one worker per 1.5M rows/s that the planner expects, on at most half of the workers, because one network interface would limit the commits |
+| state | 2.5 times the threads whose memory it fills |
+| a backlog that lasts 10 s, and would take over 15 s more to drain | twice the threads in use, if they are at least 30% busy, one thread is 70% busy, and no worker is [slow](../docs/scale.md#slow-workers); and so on, while each step gains 20% of throughput |
+
+The catalog stores the peak, which scales with the estimated cost when queries change, and halves in 30 days. So a dataflow meets an
+opening with the shards that the last one needed. The first 3 minutes of a generation or of a much changed plan do not count, because code is
+being compiled. The count rises at once, and falls after 5 minutes. A dataflow runs with as few as half of these shards if that leaves room for a [standby](../docs/scale.md#copies).
+
+If a loss of workers leaves fewer threads than shards, the dataflow keeps its shards, so that their state files need no conversion. That requires at most two
+per thread, and no worker above 1.25 times the mean. Otherwise the keys are divided again.
+
+### Groups of queries
+
+Once a dataflow needs more than 64 shards, new queries on its streams form another **group**, with a dataflow of its own. A cluster has
+at most one group per 32 threads; when all are full, the one with the fewest queries gets the next. Groups that need more threads than there
+are get equal shares. A query stays in its group, also when it is replaced, so start the workers before you create thousands of queries.
+
+A copy takes the threads with the fewest shards of other dataflows, on as few workers as possible. So a [catch-up dataflow](../docs/query-lifecycle.md) runs on idle
+threads first, then beside a standby, and only then beside an active copy. It has no standby of its own.
+
+With `'parallelism' = 'auto'`, the number of shards is rounded up to whole workers. It is reduced by up to half if only that leaves room for a standby. With
+`'replicas' = 'auto'`, a dataflow first keeps 2.5 times the cores that the planner estimates for 2M events/s. It gives them up after a minute of records that kept at most an eighth of its threads busy.
+
+### What changes with size
+
+| | 16 | 100 | 200 | 1,000 |
+| --- | --- | --- | --- | --- |
+| least step interval, by workers | 250 ms | 250 ms | 334 ms | 500 ms |
+| a worker's neighbors in the [grid](../docs/architecture.md) | 15 | 18 | 27 | 62 |
+| timeout of a silent link, by a node's links | 3 s | 3 s | 3 s | 12 s |
+| heartbeat interval and timeout, by workers | 0.2, 2 s | 0.2, 2 s | 0.2, 4 s | 1, 20 s |
+
+A process that exits closes its links, which is confirmed after 2.5 heartbeat intervals. Every worker reads the list of all
+workers from the catalog, at the first generation and with each hourly snapshot. A recovery records only what changes.

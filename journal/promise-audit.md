@@ -369,7 +369,7 @@ The lead's later change to `StatusTest`, which accepts an outage of 9 or 10 s, i
 
 ### Runs at a63d8e68
 
-One 32-core machine ran four sets of 8 cores for 13 minutes, which took 7.2 core-hours. `docs/guarantees.md` has the figures.
+One 32-core machine ran four sets of 8 cores for 13 minutes, which took 7.2 core-hours. [The earlier measurements](earlier-measurements.md#stall-per-fault) have the figures.
 
 | Run | Outcome |
 | --- | --- |
@@ -470,7 +470,7 @@ The mutation `final-states-at-cut` no longer matched. Its pattern is repaired, b
 ### Runs at 2a2761b5
 
 One 32-core machine ran four sets of 8 cores, for 14 core-hours. Eight runs with 75 faults and 386,309,001 rows kept guarantees 1 to 4.
-`docs/guarantees.md` has their figures. The upgrade from 8f81eaf continued 805,148 rows with 1,397,117, and the demo verified 3,751,942.
+[The earlier measurements](earlier-measurements.md#results-on-one-machine) have their figures. The upgrade from 8f81eaf continued 805,148 rows with 1,397,117, and the demo verified 3,751,942.
 
 | Failure | Diagnosis | State |
 | --- | --- | --- |

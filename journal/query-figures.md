@@ -33,3 +33,15 @@ It now reports its predecessor's result until it has timed a step. Adding the tw
 
 `SHOW QUERIES ORDER BY` would need a second grammar, and a table in `pg_catalog` starts a child process for each query. The coordinator already runs
 `SELECT` over stored rows, so every list of `SHOW` became such a relation, with filters and `GROUP BY owner` included.
+
+## Rules in release 0.4.0
+
+| Column | Method |
+| --- | --- |
+| `estimated_cpu_percent` | The query's part of the busy time of all tasks in the last 10 s. Each task times its operators in every seventh step, with a half-life of one minute, and its whole busy time is divided in that proportion. Pauses of the process count as work, and a shared column counts for the first operator that reads it. |
+| `state_bytes` | The size of its operators' state, in memory and on disk |
+| `rows_per_second` | The increase of `rows` in the last 10 s |
+| `latency_millis` | The clock time minus `committed_time`, which all queries of a dataflow share |
+
+The time and state of a shared operator are divided equally among its queries, so dropping one frees less than its part. Standbys are not counted.
+The first three figures are about 5 s old, and NULL until they are measured.

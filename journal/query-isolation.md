@@ -76,3 +76,15 @@ In the six saturated runs of the main job and the mixes in that entry, no query 
 - An operator that more than eight queries share is never stopped, because each would resume in its own pass over the source.
 - A query whose cost is its output, and not its CPU time, is left to `'max-output-rate'`. One whose state evicts the pages of others is isolated only if its own operators take the time, and keeps its memory then.
 - A query that has merged or been replaced since the last checkpoint needs a restart.
+
+## Rules in release 0.4.0
+
+| The dataflow | A query is isolated when a step is late by | and operators that only it uses take |
+| --- | --- | --- |
+| has kept up in the last 10 s | 0.5 s, or half of a longer `--latency-target` | a third of the time |
+| has kept up earlier | the same | 90% |
+| has not kept up since its start | 3 s | 90% |
+
+It must also take ten times as long as the mean of the others. Up to eight queries that share such an operator are isolated together, and so are several that together take 90%.
+Unless ten times as many queries remain, one needs 90% for 1 s, and several for 3 s.
+A query that has been replaced or has merged since the last checkpoint is isolated only after 3 s, and with a restart of the dataflow.

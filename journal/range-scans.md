@@ -46,3 +46,15 @@ and 776 after them. The maxima were 1,000, 972 and 1,028. The 300 standard queri
 - `SegmentScan` classifies one record at a time, because the batch methods of `RecordClassifier` and `PartitionWatermark` are package-private. Decoding is over half of a worker's time.
 - `BatchPipeline` has no lookup join, and windows are not aggregated on the workers.
 - The memory of scans is bounded by a sixteenth of a worker's heap, and is not in its `MemoryAccount`.
+
+## Rules in release 0.4.0
+
+Once a preview or a time range has read 65,536 records of a stream, the workers read the rest in parallel. These scans together get a tenth of the time
+of a worker whose queries are busy, and all of an idle one's. If a worker fails, another one or the coordinator reads its part.
+
+| Statement | The workers | The coordinator, on one thread |
+| --- | --- | --- |
+| Aggregates, `GROUP BY` or `DISTINCT` of one stream | decode, filter and aggregate | merges their groups |
+| Any other | decode, apply the conditions that cannot fail, and drop unused columns | runs windows, frames and joins, also those with reference tables |
+
+`scripts/measure-serving ranges 100000000` times both kinds.

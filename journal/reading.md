@@ -37,7 +37,7 @@ wording, which `ClientDriversTest` checks with the real program.
 frames 1,000 times as long, `COUNT(DISTINCT)` went from 169 to 396 ns (`ROWS`) and from 269 to 505 ns (`RANGE`). Cache
 misses in its larger sets are the likely cause; it was not profiled. The costliest constructs that do not depend on the
 frame were `STDDEV` over a frame (394 to 621 ns) and `CAST` of a decimal to `VARCHAR` (419 ns), on a heavily shared
-machine. docs/sql-costs.md has the table.
+machine. [The earlier measurements](earlier-measurements.md#sql-constructs) have the table.
 
 ## Aggregates over stored rows
 
@@ -64,3 +64,21 @@ literals, and that `SPLIT_PART` doubles in size with each part.
 `TopicScanner` and `PartitionScanner` look alike, and were left apart. One fetches many partitions at once, checks the
 topic ID, and gives up behind an open transaction, which suits a statement. The other must wait for every transaction,
 which recovery relies on. They have a three-line loop in common.
+
+## Rules in release 0.4.0
+
+| Limit | Value |
+| --- | --- |
+| Open readers | half of the coordinator's heap less the [indexes](../docs/indexes.md#storage), at the size of the rows that a statement reads from an index, 144 MiB per `EXPLAIN RESULT` or `COMPARE QUERY`, 96 MiB per preview, time range or join by a primary key, 32 MiB per Parquet file, 32 MiB per sort of results and 2 MiB per other `SELECT` of results and per query with subscribers, 32 KiB per subscriber and 256 bytes per value in its filter, at most 128 MiB of cached results, 128 bytes per row of a scanned reference table and its text once, a copy of each joined reference table, results of system tables above 64 KiB, and more as sorts and aggregations grow |
+
+As in a standing query, an `ASOF` result or an unmatched row of a `LEFT JOIN` waits until the watermark of every partition of the right input has passed the join's upper time bound.
+The preview starts before that watermark, and a notice names the partition that is furthest behind. So an empty partition withholds all such rows, until it gets a record or a heartbeat.
+If the stream has an `'idle-timeout'` and no standing query, a partition counts as idle once it is that far behind the highest watermark. A preview with these joins or with `GAP_FILL` reads its records twice.
+
+A condition on the event time that gives no [range](../docs/inspecting.md#time-ranges), such as `HOUR(ts) = 9` or `symbol = 'A' OR ts < ...`, fails
+with `0A000`; add a bound with `AND`. A preview may compare two times of its streams with each other.
+
+| Schema | Tables with rows |
+| --- | --- |
+| `information_schema` | `schemata`, `tables`, `views`, `routines`, `columns`, `table_constraints`, `key_column_usage` |
+| `pg_catalog` | `pg_class`, `pg_attribute`, `pg_type`, `pg_namespace`, `pg_database`, `pg_constraint`, `pg_index`, `pg_proc`, `pg_roles`, `pg_settings`, `pg_tables`, `pg_views` |

@@ -71,3 +71,15 @@ step that needs one appends it. An ordinary edit whose time turns out to lie aft
 2. A table join gives up the stream's exchange that other queries share, and forces a merge before the output, also for `EXISTS`, which repeats no row.
 3. `EXISTS` on stored rows needs the primary key. `NOT IN` refuses a nullable column.
 4. The simulation's random lifecycles have no table joins; `FrequentChangeTest` has one scenario with a crash and a replacement.
+
+## Rules in release 0.4.0
+
+A change applies from the first event time that none of the table's queries has processed, which `DESCRIBE` shows. A query that is catching up counts with the time that it is catching up to, for which the statement may have to read its source. A query that has lost its source counts with the current time.
+The change includes any earlier one that was deferred into the future for a query that has since been dropped, and waits until such a query has ended.
+While no query reads the table, a change applies from the beginning.
+
+Concurrent changes share one transaction. The catalog keeps the rows that a replaced definition joined, for `bullpen verify`, until the query is dropped.
+
+Every node holds one copy of all reference tables in its heap, with the earlier rows of each table that a query joins. A row takes 4 or 8 bytes per value, about 30 for its key, and the bytes of its distinct strings.
+It counts three times that, and one table can take 2,000 MiB. An [index](../docs/sql.md#reference-tables) for another join adds 4 to 50 bytes per row on each worker, which are not counted.
+When the earlier rows exceed both 128 MiB and twice the current ones, or the room that is left, their older half is freed, except those that a checkpoint or a suspended query needs.

@@ -79,3 +79,50 @@ a trace. So the whole query is suspended, and it resumes with the new definition
 The statement fenced the writers, each at its own last commit. It now records a cut like any other drop, and the coordinator
 removes the dataflow after the next checkpoint. The simulation had missed this because the verifier sees only queries
 that are still in the catalog; the simulated client now remembers the dropped ones.
+
+## Rules in release 0.4.0
+
+If the windows of any branch change, the switch is at a boundary of both definitions, so no window is missing or repeated.
+A join that delays a window's results delays its boundaries too. The windows on the right of an `ASOF` or `LEFT` join do not count. `DESCRIBE` shows its time.
+
+The [join delay](../docs/semantics.md#several-streams) of a branch can only grow, and only with `'state' = 'empty'`. The new definition continues at the next left row, and is refused if it has windows or the old branches have different delays.
+For a shorter delay, create the new definition under another name, with a `'start'` that covers the rows you need.
+The branches of a `UNION ALL` are compared in order, and one statement can either add or remove some, if the longest delay stays.
+If their delays or sessions differ, that statement must leave the other branches unchanged.
+Of two such branches, one statement can change the filters, joins, windows or values that distinguish them in only one. Adding or removing a column, or changing what they share, is allowed.
+If only their windows differ, it can change both, and switches at a common boundary.
+Likewise, adding or removing `SESSION` windows, or changing their gap, needs `'state' = 'empty'`, which discards the open sessions.
+A record key keeps its partition, also if the types of the key columns change.
+Changing the keys of `SESSION`, or a filter, join, union or window that decides its rows, needs `'state' = 'empty'`.
+So does adding, changing or removing an aggregate argument or a key that can fail, at or below the session, because an error removes its row: `SUM(100 / x)`, but not `SUM(x)`.
+
+If the query [fails](../docs/query-lifecycle.md#when-one-query-fails) before it reaches that time, the leader writes all partitions up to the latest one's last commit, with a delay that doubles
+after each failed attempt. Until then the query keeps its name and its tables. `DROP QUERY q PURGE` gives those rows up, as does the deletion of the topic, or the expiry of their source records.
+
+Both take `'unlimited'`. A query above a limit ends at a recorded event time, and the others continue. Its state
+moves from memory to the topic `bullpen.checkpoints.ID`, which is deleted once the query has resumed or is dropped.
+It has committed exactly its results before that time. `SHOW QUERIES` lists it as `suspended`, with the time
+and the reason. Limits are checked twice a second, and large state as rarely as every 5 s, so state can overshoot. A shared operator counts in full for each of
+its queries, and they are suspended one at a time, newest first.
+
+All queries together may keep as much state as a worker's [memory and disk](../docs/memory.md) allow, whatever their own limits. Above that, the coordinator
+suspends as many of the largest as it takes, dividing a shared operator equally among its queries. The loss of a worker
+moves its state to the others, so [leave room for that](../docs/memory.md#what-stops-a-query). The coordinator resumes such queries once workers with more threads
+in all run the tasks, and `'parallelism' = 'auto'` asks for those threads. After adding only heap or disk space, resume them yourself.
+
+A definition with other windows can continue from the last result only if that divides no window of either definition, or for `HOP`
+and `CUMULATE` no slide. Otherwise the old definition first resumes, without the limits that were set for the query, until the next boundary of both.
+
+While a replacement is pending, each definition has its own limits. Exceeding them suspends the query, and `RESUME` continues
+with the new definition in the same way. A pending `'state' = 'empty'` keeps its time. A rebuild that exceeds its limits is suspended alone: the old definition keeps the output.
+
+A failure stops each result partition at its own last commit. Before a drop, another definition or `'start' = 'latest'` takes effect,
+the old definition therefore writes all partitions up to the latest of those commits. Replacements since the checkpoint each
+keep their interval. If a definition cannot write, because the topic still refuses its rows
+or retention has removed their records, the statement fails. Only `DROP ... PURGE` and the statements that ask for a gap succeed, the latter with a notice:
+that gap begins at each partition's own last commit, and the query can then be dropped. `bullpen verify` compares such a query too.
+Shared state that does not fit fails each of them.
+
+The `detail` of `SHOW QUERIES` counts the rows that an inner join has dropped since the plan or the table last changed,
+with up to three recent keys. Where the plan joins after a partial aggregation, it counts partial aggregates. A shared
+join also counts rows that the query would have filtered out later. `LEFT JOIN` keeps such rows.

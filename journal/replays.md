@@ -68,3 +68,22 @@ One run on a local cluster, on a machine that was busy with other work, with 3,0
 In a second run, the bars of one second of 30,000 generated trades had 29,996 used and 4 late records.
 
 Not done: each replay of a statement seeks again from the same mark. Remembering the points that the first one passes would spare the others most of their reading.
+
+## Rules in release 0.4.0
+
+A row is needed if it belongs to the window, frame, session or join of a result between the first and the last selected time. Conditions on
+the keys narrow those results, unless the condition or the key can itself fail, or the key is a `DOUBLE`.
+
+Reading starts at the later of two points: the last offset that the catalog or the leader has recorded before the range, and the first record whose Kafka
+timestamp is at most `'max-future-skew'` before it. Offsets are recorded only while a standing query reads the stream. Without one, a
+backfill of old event times is therefore read from its start. Once retention has removed records of a partition, a range needs proof that
+they precede it: a recorded offset that is still retained, a retained record before the second point of a `LogAppendTime` topic, that the
+current leader saw them exist `'max-future-skew'` before the range, or that `retention.ms` has removed them and ends that long before it.
+The timestamp index is not used where the record before the one that it finds has no timestamp.
+
+A statement runs on one thread of the coordinator, [workers read large ranges](../docs/reading.md#ordinary-sql) for it, and it pauses while a Kafka quota is exceeded. `EXPLAIN RESULT` reads the range once for each keyed
+operator and each scan, and again if the range has late records.
+
+The history of a `ROWS` frame, a session or an `ASOF` join without `TOLERANCE` depends on the data. The statement tries one second, and eight
+times as much until every frame is full, every session has a gap before it and every row has a match. Otherwise, and for an `UNBOUNDED` frame,
+it reads from the query's start, and fails if retention has passed that.

@@ -125,7 +125,7 @@ The [earlier 985 ms](scale.md#200-forced-workers) on 200 workers followed 105 s 
 
 ## Ten minutes at 926aa9cc
 
-Each column is **one run** with default options at 2M events/s, measured from the first record, with [these commands](../docs/benchmark.md#a-whole-cluster-on-separate-machines). There were 16 brokers with 4 vCPUs, and four clients,
+Each column is **one run** with default options at 2M events/s, measured from the first record, with [these commands](../docs/benchmark.md#several-hosts). There were 16 brokers with 4 vCPUs, and four clients,
 which timed all queries. That is more hardware than in the first round, so the two do not show the gain of the code alone. The samples excluded each job's query that writes a row for every event, because the verifier barely keeps up with its hot key.
 Latencies are the worst of the four reports, and the rest is from the first.
 

@@ -74,3 +74,18 @@ if the watermark before it is at most the common one.
 
 A key sample used to skip source rows only below a single keyed node. It now follows the result key down through joins, unions, frames and windows, so a sample of
 an `ASOF JOIN` by symbol does not decode or sort the other symbols' quotes.
+
+## Rules in release 0.4.0
+
+One dataflow commits the late or rejected record of an offset, however many read it. That is the first dataflow to read the stream.
+
+If it falls 3 s behind another dataflow that reads the same offsets, or fails or is removed, a **side-output pass** reads the offsets that
+it has left, and the most advanced dataflow takes all later ones. So a stalled join delays the late records of other queries by a few seconds, once.
+
+A pass also reads a backlog that the dataflow leaves in Kafka because it waits for a silent or delayed input, on one stream or several. It begins within 10 s and
+runs until that wait ends, so those records are read twice. No pass begins under a [quota](../docs/kafka.md#quotas), and the side outputs of such a backlog then wait with it.
+
+A pass is a dataflow without queries, which `SHOW WATERMARKS` and `SHOW TASKS` list until it has finished.
+
+A pass reads expired records from its predecessor's archive. If they are not there either, a new pass continues at each partition's
+first retained offset, without the watermark of the lost records. `DESCRIBE` of the table and `bullpen audit` then list a gap with its cause.

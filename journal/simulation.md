@@ -145,3 +145,28 @@ Each fix was compiled ahead of the failing build, and all 12 seeds then passed. 
 | 9381, 20699 | Internal errors of statements | Completing a failed query's output wrote a stale copy of its old version, which undid a merge. |
 | -4151, -21285, -25391, -27389 | No final statement within 120 s | With markers of up to 3 s, every transaction waited behind the idle advances of two or three streams. Advances now pause after a slow one. This fix has no directed test, and one hold for all streams was not tried. |
 | -47454 | False report | The scenario restored a dropped query's abandoned rebuild without its end. |
+
+## What a seed draws in release 0.4.0
+
+| Part | Drawn from |
+| --- | --- |
+| Cluster | 1 to 3 coordinators, 1 to 4 workers, and small random step, buffer and checkpoint settings; in every third seed, so little memory that state is evicted; in one seed of eight, a state limit of at most 8 KiB per thread |
+| Feed | About 300 records in 20 s over 1 to 5 partitions, with a frequent key, ties, heartbeats, open and aborted transactions, and late and invalid records |
+| Statements | Up to 13 that create, replace, resume, drop or purge a query, create up to 4 in a batch, reload a table, or advance the watermark |
+| Lifecycle | In half of the seeds, a query that is dropped while it catches up; up to 2 queries with up to 7 replacements and resumptions in 6 s. The output of dropped queries is verified too, with the partitions and reference rows that they had. |
+| Changing results | In the last third of each 300 seeds, such as 200 to 299, two thirds of the queries have `EMIT CHANGES`, most with `LATEST` |
+| Groups | In a fifth of the seeds, most new queries start a [group](../docs/scale.md#parallelism) of their own |
+| Table options | In a third of the seeds, up to 3 changes of `'idle-timeout'` and of `'checkpoint-interval'`, from 50 ms to 1 h |
+| Plan changes | Up to 4 that split keys and switch windows between `key` and `two-phase` |
+| Catalog | In half of the seeds, up to 5 snapshots that truncate its topic; independently in half, up to 5 marks that remove watermark advances |
+| Faults | Up to 11: kills, pauses, SIGTERM, one-way link failures, zombie writers, lost responses, slow commits and markers, silent or added partitions, new partition leaders, transactions that are committed in only some partitions, statements during a recovery, added workers. In a quarter of the seeds, the leader is also killed within 100 ms of the final statement |
+| Standbys | In odd seeds, up to 3 spare workers, changes of `'parallelism'` and `'replicas'`, and up to 6 further faults aimed at the copies. Takeovers meet lagging or killed standbys, killed leaders, statements and plan changes. A standby must commit nothing and catch up in the end, and no generation number is used twice. |
+| Replicas | In one seed of four, up to 10 more workers in 2 or 3 zones, and up to 9 faults that kill, pause, cut off or slow one worker, two or a zone |
+| Slowness | In two seeds of seven, each action of a task takes 50 to 500 µs. Up to 4 times, for up to 20 s at once or in episodes, a node is throttled, shares its cores or has slow ones, or its links, one link or a broker add up to 400 ms. |
+| Checkpoint store | In three seeds of seven, a blob store instead of the log. Up to 3 times per phase it is slow, unreachable, or full so that writes are torn |
+| Isolation | A task stops a random query in the middle of a step; up to 30 times in seeds from 500,000,000 to 999,999,999 and their negatives |
+| Streams | In negative seeds, three feeds, two pauses of a whole stream for up to 12 s, and queries on any set of them: unions, `ASOF` and interval joins, and the other queries over those |
+| Result topics | In half of the seeds, up to 3 are deleted or refuse writes, and their queries are resumed |
+| Retention | In a quarter of the seeds, the feed or one partition then stops, retention removes every source record once all statements have ended, and a worker is killed, among up to 4 more faults |
+
+One seed in eight begins with a stall of 40 s under load.

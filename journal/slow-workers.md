@@ -91,3 +91,25 @@ waited for Kafka or for each other most of the time.
 - Nothing can be done about a slow broker here. No worker is blamed for it.
 - The kernel of the test machine has no `netem`, so the fault test's slow links are bandwidth limits with a queue of 200 ms. A constant delay is tested only in the simulation.
 - A new leader knows no probations, and recognizes a slow worker again in 2.5 s.
+
+## Rules in release 0.4.0
+
+Every step waits for its slowest task. So each heartbeat reports the worker's speed, and the coordinator compares it with the median worker's. The speed does not
+depend on rows, so a worker with a hot key is busy, but not slow.
+
+| measured | shows |
+| --- | --- |
+| the lateness of a timer, without garbage collections | a stopped, throttled or swapped process, even an idle one |
+| the CPU time of the busiest thread against the clock | cores that other processes or virtual machines take |
+| the CPU time of a fixed computation | slower cores |
+| the round trip from the coordinator | a slow network interface |
+
+| level | when | what follows |
+| --- | --- | --- |
+| degraded | It runs at 55% of the median or less, and has lost 0.3 s beyond a quarter of its time. A tenth of the speed takes about 0.5 s to get there. Or three round trips in a row exceed the median by 0.1 s. | A current standby without such a worker takes over at once. The load does not count toward `'parallelism' = 'auto'`. |
+| `slow` | It has been degraded for 2 s, at once or in episodes. Time counts twice while it loses over 70% of it. One pause is not enough. | Its tasks [move](../docs/scale.md#planned-changes), its standby is replaced, and it gets no new tasks. |
+| `active` again | It has had 70% of the median for 10 s. Each relapse within 30 minutes doubles that, up to 11 minutes. | It gets tasks like a new worker. |
+
+A slow worker keeps its tasks if the others would be slower without it, or could not hold the state in memory. It keeps a standby that stays current if no
+other workers are free. A slower machine that has little to do loses no time, and is not slow. If the median worker itself gets only part of its cores, the thresholds fall by that factor.
+While a worker is slow or was recently degraded, every idle worker spends a tenth of a core on measuring itself.

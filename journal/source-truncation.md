@@ -38,3 +38,21 @@ of the epoch, so the check is per fetch, not per record.
 
 The end of the log is no evidence, because a new leader's high watermark can briefly lag. So `ADVANCE WATERMARK` on a truncated partition
 that has received no record since can still hide such a truncation.
+
+## Rules in release 0.4.0
+
+After `RESUME AFTER GAP`:
+
+| Part | After the statement |
+| --- | --- |
+| A query without state | Filters, projections, unions and joins with reference tables continue where they stopped, with every record that the source still has. |
+| Start of any other | A whole second above the published results and the lost records. Those can be `'max-future-skew'` ahead of their arrival, so by default the start is 1 minute after it. With `LogAppendTime`, the first remaining record of each damaged partition bounds that arrival. With `CreateTime`, the third remaining row that is later than the published results and all remaining rows before it does, plus the lateness. If that time then jumps by over twice any earlier step, as after the batch of a lagging producer, the row after the last such jump does, within 10 minutes of event time and 4 million offsets in all. Without such a record, or after a truncation, the current time does. |
+| State | Empty, as for a new query with that `'start'`. Running totals begin again, and a window that began earlier has no result. |
+
+So a query with state omits only the windows and totals that lost records may belong to. With `CreateTime`, that assumes that this row was not itself
+late by more than the skew, which only the lost records could show. With
+`'max-future-skew' = 'off'`, nothing bounds the time of a lost record, and the start assumes that none was dated after both its arrival and the next remaining rows.
+
+A truncation is detected even if the partition grows back while no worker runs, because each task stores its offsets,
+their leader epochs and the checksum of the last batch with every commit and checkpoint. The checksum reveals a broker that was restored from a backup. A task also stores each new leader epoch before it uses that epoch's records. A
+replay therefore notices when the truncated records were read after the last commit and a result depends on them.

@@ -82,8 +82,49 @@ the graph before the first step, size the first row budget from the warm-up's ou
 
 ## Results
 
-[The manual](../docs/standbys.md#measurements) has the figures. There was VM time for two runs of each case, not three. The first `standby` run had heaps of 2 GiB, and went on to the
+[The manual](earlier-measurements.md#standbys) has the figures. There was VM time for two runs of each case, not three. The first `standby` run had heaps of 2 GiB, and went on to the
 failed rescale above. In the first `rescale` run, the added worker took over in the feed's last second. Cut links need network namespaces, which only the fault test has, and its
 recorded feed was run at 20,000 trades/s. Nothing was measured with a mix or on more than four workers.
 
 After the fixes, seeds 5,000 to 6,799 of the simulation passed. Of these, 900 had a takeover, and 540 one that changed the task count.
+
+## Rules in release 0.4.0
+
+What this says of a standby holds for a replica too, unless it names replicas.
+
+| event | what follows |
+| --- | --- |
+| A worker of the active copy exits, loses a link, or fails a commit | The standby takes over at once. |
+| The coordinator has not heard from it for 0.5 s, or it has not heard from Kafka or a peer for 0.7 s | The standby takes over if it is within 2 s of the active copy. If the worker was healthy, the cost is one takeover. Beyond 200 workers with tasks, the 0.5 s grow in proportion. In a copy with more than 32 workers, a silent link takes 3 s or more to notice. |
+| A worker of the standby fails | Output continues. If a watermark is being advanced, also by `'idle-timeout'`, output waits until the standby is removed, for up to 2 s. |
+| Both copies fail, or the standby has not reached the last checkpoint | The dataflow restarts from that checkpoint. |
+| A query's topic cannot be written | The active copy [continues without it](../docs/architecture.md#a-topic-that-cannot-be-written), and the standby is replaced. |
+| A query's operator fails, or a table gains a partition or a column | Both copies restart, because they have the same plan and input. |
+| A link between two workers of the active copy is slow | With replicas, rows take the other copy's link. A current standby takes over if three round trips in a row exceed those of its own links by 0.1 s. This needs a copy of at most 32 workers. Within an hour of such a takeover, the link must be slow for 30 s, and twice as long after each further one. |
+| A fetch of a task has taken 0.6 s, and its replica has run the step | The replica is promoted. Within an hour of that, the task must trail for 30 s. |
+| A worker is slow | See [below](../docs/scale.md#slow-workers). |
+| The standby lags | The active copy does not wait for it. Dropped queries stay in the catalog until it has passed their end. It is replaced after 60 s, or after 10 s if it has been current and other workers are free. The next one gets twice the time. |
+
+A takeover needs a leading coordinator. The first checkpoint after it uploads all pages of the replaced tasks, unless their copy is less than 90 s old. A new standby starts after the next checkpoint, unless more than 4 million source records are unread.
+Each of its shards holds up to a quarter of a thread's share of the heap in output, and at most 256 MiB, in the [memory account](../docs/memory.md). Beyond that it waits.
+A standby is replaced every three days, so that Kafka does not forget its idle transactional IDs.
+
+If it has one copy and keeps its number of shards, only the shards that change their worker move. They are prepared in the background, for at most 20 s after a SIGTERM and 120 s otherwise.
+Those of a slow worker are restored as after a failure.
+
+With another number of shards, split keys or `'partitioning' = 'time'`, a whole new copy starts as a standby, whatever `'replicas'` is, and takes over when it has kept up for 2 s.
+Without spare workers, both copies share workers until then, which needs CPU time and heap for both. The dataflow restarts from a checkpoint instead:
+
+- if no standby is ready 20 s after a SIGTERM or a worker became slow, or 60 s after another change;
+- if more than 4 million source records are unread, because output is then late anyway.
+
+From the third failure in a row without a checkpoint, a dataflow's starts are at least 2 s apart, and twice as long after each further
+failure, up to 32 s. `SHOW QUERIES` then lists its queries as `failing`, with the last cause. They continue when that cause is gone.
+
+A worker that has a broken link, or fails twice within 30 s, gets no tasks for 4 s, and twice as long after each further
+failure, up to 256 s. A new or returning worker gets tasks [through a standby](../docs/scale.md#planned-changes), or, during a backlog or if that cannot keep up, by a restart, which stalls output.
+Without a standby, a lost worker's shards replay from the last regular checkpoint, so that stall grows with `'checkpoint-interval'`.
+After a broken link, it also waits until that link works in both directions.
+
+An overloaded cluster falls behind, but keeps committing. A silent link gets 21 s instead of 3 s if its peer answers on a new connection, and the leader's timeouts are four times
+as long for 30 s after several workers were late. A leader that cannot fence a dataflow's writers for 10 s lets a standby take over. That timeout doubles with each such term, so a slow fencing still ends.

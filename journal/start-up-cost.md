@@ -132,3 +132,18 @@ These verified runs are of 2f765573 at 2M events/s, alternating on 32 otherwise 
 | with it | 2.36, 1.96; 2.34 with three workers | 3, 0; 3 | 8.9, 7.5 |
 
 The workers still spend about 2 cores on the JVM's own threads in those 12 s, and 60% of a step is its commit. The broker still recompiles its append path, for producers without transactions and large lz4 blocks.
+
+## Rules in release 0.4.0
+
+A new process runs slowly until the JIT compiler has optimized the plan. So every worker, with or without tasks, first runs each shared dataflow's plan on 3 million
+synthetic rows and discards the results. For JSON, and for Avro without a writer schema, the rows are first encoded, compressed and decoded,
+unless the table has nested, computed or metadata columns or a timestamp unit. It does so again when the number of queries has doubled. That takes one thread 5 to 8 s for `standard.sql`.
+With several dataflows, the limit of each falls with the square of its share of the queries that have been warmed.
+
+Meanwhile it sends synthetic messages to its neighbors, which opens the links and warms TLS.
+
+New brokers and Kafka clients are slow for the same reason. For a dataflow of at least 32 queries, each worker with a task also commits and reads about 500 transactions in up to eight
+temporary topics, `PREFIX.warm-up.N`, once per process, and then deletes them. It stops at a third of the limit below, or when a quota applies.
+
+Until its tasks have records, a worker that warms up counts as neither slow nor suspected. Tasks do not wait for the warm-up. It ends early once they have 200,000 real records, when half of the memory account is in use, or after
+`bullpen worker --warm-up-limit`, by default 60 s. `bullpen cluster start` returns when it has ended.

@@ -4,7 +4,7 @@
 
 At 2c594c4d, state was arrays that double, so paging began at 19% of the heap, and it evicted all keys of an operator at once.
 Rows that wait for the watermark had a second mechanism, which sorted and wrote a whole 256 MiB buffer on the task's thread. Every
-sixth checkpoint serialized all state again. [The manual](../docs/memory.md#the-state-store) describes the result, and
+sixth checkpoint serialized all state again. [The manual](#the-state-store) describes the result, and
 [checkpoint-files](checkpoint-files.md) how pages are stored.
 
 All figures are from a shared 32-vCPU machine with a load average near 20, so small differences mean nothing.
@@ -124,3 +124,63 @@ The later work on the pause, paging and recovery is in [state-at-scale](state-at
 1. Records in place, with a copy of only the changed ones for a checkpoint, would spare the garbage and the cleaner. They would not gather the frequent keys.
 2. Move the buffers of exchanges and results to pages, so that the heap can be small (K32).
 3. A rescale maps the keys once per operator; once per key table would do. `StringInterner.cachedCodes` has the size of the worker's dictionary in every shard.
+
+## Rules in release 0.4.0
+
+### The state store
+
+Operators read and change their state in place, in pages of up to 64 KiB. A page has the same bytes in memory and on disk, and every one is counted. A [checkpoint](../docs/memory.md#checkpoint-storage) compresses them.
+
+| structure | holds | a checkpoint uploads |
+| --- | --- | --- |
+| record table | a record of any size per key. The first change after a checkpoint moves it to a new page, so frequent keys gather in few pages | the changed records |
+| log | what never changes: closed panes, older rows of frames, and rows that wait for the watermark | the new entries, and a few KiB before them; never waiting rows |
+| array | small records that are all in use | the changed pages |
+| key table | each distinct key once, for all operators of a shard with the same keys | the new keys |
+
+A large table needs 8 to 10 bytes of memory per key that cannot move to disk. Its moved records leave up to half as much garbage as it has live bytes, and one more copy of the
+records that changed between two checkpoints.
+
+A key table also has its keys on the heap, as long as they take less than 32 MiB and a quarter of a thread's share of the account, or less while that is nearly full.
+Beyond that, the heap keeps the recent keys, and an index of 11 to 21 bytes per key finds the others in their pages. Keys that no operator needs are removed whenever a table has doubled, and has grown by 32 KiB to 2 MiB, in proportion to the state.
+
+### Frames
+
+All of this is in the state store. Frames with the same keys and arguments and a similar length share one *history*, whatever their filters.
+
+| state | size | structure |
+| --- | --- | --- |
+| the last rows of a key in a history, up to 64 | 32 bytes, 8 per filter, and the rows | record table |
+| its earlier rows, in chunks of 64 | one bit per row and filter, and 1 to 16 bytes per row and argument, by the range of all its values. A `RANGE` frame adds the time | log |
+| instead of both, for a frequent key of `ROWS` frames of up to 512 rows: a ring per filter | the rows of the filter's longest frame, and about 24 bytes. A key has rings while it gets a row per 32 bytes of them in 10 s, because a checkpoint has them whole | record table |
+| the position and the sum of each frame | 16 to 48 bytes per key. No checkpoint has those of short frames, which are computed again after a recovery | record table |
+| `MIN` and `MAX` | an entry for each row that no later one beats. For n rows that is about ln n in random order, √n in a random walk, and n in a monotonic series | record table |
+| an unbounded frame | one aggregate per key | record table |
+
+Other aggregates of a bounded frame, such as `MEDIAN` and `COUNT(DISTINCT)`, also keep a cache on the heap.
+
+### Windows
+
+| state | size | where |
+| --- | --- | --- |
+| the groups since the last checkpoint | 8 bytes per aggregate and 20 per key, up to 48 MiB per window and shard. Four or more windows with over 8,192 groups in a shard share the rows of their rare keys instead, up to 64 MiB | heap |
+| earlier groups, and closed panes | per aggregate, the bytes by which 1,024 neighboring groups differ. A key is stored again for each checkpoint in which it had rows, until a merge: about 2 to 5 times in all | state store |
+| a `HOP` window of n slides, for n above 6 | about 2√n further groups per key | state store |
+| the current totals of a `CUMULATE` window with a step of up to 10 s, and the distinct values or percentiles of a long `HOP` window | a cache. Without it, each window is merged from the state store, in time proportional to its size | heap |
+| partial aggregates on their way to another shard, or to several windows | up to 4 MiB per operator and shard, plus one step | heap |
+| sessions | 16 bytes per key, and a record per session that is open at a checkpoint | state store |
+| top rows and filled windows | a record per key | state store |
+
+The end of a window merges a few thousand keys at a time, reads their pages once, and lets other work run after about a millisecond.
+
+### State on disk
+
+From 31/32 of their memory on, the pages that have been unused for the longest leave it, whichever query or shard they belong to. Background threads write them.
+
+| access | cost |
+| --- | --- |
+| a key in memory | none, however much is on disk |
+| the evicted keys of a batch | one read per record, or per page with many of them. The reads of a batch run in parallel |
+| the oldest part of a frame or window, and waiting rows | sequential reads, ahead of their use |
+
+A thread waits for a write only while the memory is full.

@@ -48,3 +48,31 @@ was draining is therefore omitted. The list is not stored, and a new leader does
 
 The last row's position is not enough: a subscription from `LATEST` that loses its connection before its first row would skip the outage. Repeating the
 script would also repeat a `CREATE QUERY` before the `SUBSCRIBE`. So the server first sends that one statement and its start position.
+
+## Rules in release 0.4.0
+
+`detail` names the first cause of a `stalled` query in this list, and then everything else that applies:
+
+| `detail` | When |
+| --- | --- |
+| Kafka has not answered the coordinator | after 3 s. Once the coordinator gives up its leadership, statements fail with this message. |
+| the coordinator was paused or overloaded | instead of the above, until Kafka first answers after the pause |
+| a worker is [slower than the others](../docs/scale.md#slow-workers) | also while the query is `running` |
+| a worker is paging; a query takes most of the time; one worker is far busier than the others; too few cores; the network | the first that applies, if steps take over 1 s or a backlog does not shrink, and tasks compute or exchange for 70% of the time. Also while the query is `running`. |
+| Kafka has not answered a fetch, or completed a commit | after 2 s, with the slowest broker. While the query is `running`, if commits or requests take over 1 s. |
+| partitions have held the output | after 2 s, with the reason: a record dated in the future, only rejected or late records, unread records, or a silent producer |
+| records went to the rejected or late topic | more than 1% of the last one to two minutes |
+| has lost rows to evaluation errors | for five minutes after an error |
+| emits nothing before a time | the query started within a window, and its first result is more than two minutes later. `CREATE QUERY` sends the same notice. |
+| a join has dropped rows | see [joins](replacement-and-suspension.md#rules-in-release-040) |
+
+A statement in `detail` runs as it is. For silent partitions it advances to the lowest watermark of the others. If all are silent, it advances to the next
+whole minute, or to the current time if that is earlier. Their records with earlier times then become late.
+
+A `failed` worker is not listed if it was stopped with SIGTERM, or ended while no coordinator led.
+
+`SHOW HISTORY` has the `time`, `user`, `action`, `kind`, `name` and `detail` of each statement that changed something, including those of [`APPLY`](../docs/apply.md).
+The actions are `create`, `replace`, `alter`, `update` (reference rows or a watermark), `drop` and `purge`. The catalog keeps the last 2,000 of each.
+`incomplete_purge` is a `PURGE` that is running or was interrupted, so its topics may remain.
+
+`detail` has up to 1,000 characters: the SQL of a query, view or function, or a summary such as a row count. It has no passwords, connection options or rows.

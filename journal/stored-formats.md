@@ -46,3 +46,26 @@ count a record that was already in the rejected topic, and its time could make o
 
 The fixture `input-rules` has such records between the release's last checkpoint and its last commit. A second test found that a running
 reader kept its decoder, and with it the old rules, after the offsets were recorded.
+
+## Fixtures in release 0.4.0
+
+`UpgradeTest` restores the topics that a release wrote on the [simulated cluster](../docs/testing.md#deterministic-simulation), from
+`testing/faults/src/test/resources/releases`. It continues on various task counts with more input. Each query's results
+must have the row count and checksum with which the release itself continued, and each side output the same record count.
+The sources lack the records below the checkpoints, except where a suspended query needs them.
+
+| Fixture | Contents |
+| --- | --- |
+| `aggregates` | Every aggregate of every type, in every kind of frame and window, under each strategy; a catalog that begins with a snapshot |
+| `sharing` | 21 filters over one key, keys of every type, joins, rankings, stacked operators, and queries that started later |
+| `input-rules` | Records that the releases read differently, between the last checkpoint and the last commit |
+| `partitioned` | Sources with `'partitioned-by'` and either partitioner |
+| `plan-changes` | Split keys, and windows that switched from `key` to `two-phase` |
+| `pending-merge`, `complete-merge` | Catching-up, merging, merged, suspended, resumed, replaced and dropped queries; every type of catalog change |
+| `joins`, from 0.2.0 on | `ASOF`, interval and window joins, a union and sessions, over JSON and `avro-confluent` input |
+| `archive`, from 0.2.0 on | The same queries behind a silent partition, whose waiting records remain only in the archives |
+| `window-kinds`, from 0.3.0 on | Percentiles, `ARG_MIN` and `CORR` in windows; sessions, filled windows and top rows |
+
+`ReleaseQueries` has the SQL, and a query's name gives its family. At each release, record new fixtures and add them to the
+test. The script compiles this checkout's recorder against the release, and requires the release's output to equal its
+reference. To reproduce older fixtures, run it at the commit that added them.

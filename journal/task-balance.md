@@ -77,7 +77,7 @@ two histories would need the longer one of each key, and new visible counts for 
 Scaling from 2 to 16 cores has no figure. In the one attempt, at 067e19cd, mix 1 on 16 tasks made no progress for 60 s, and three smaller clusters
 did not finish in time. That machine's vCPUs waited 2,021 s for their host during 2,380 s of CPU time, which is the likely cause: mixes 1, 3 and 5 then
 ran on a quiet machine, and mix 1 on 16 tasks made progress on a loaded one.
-The balance table in `docs/hot-keys.md` predates this chooser. With it, `bench-graph` gave 1.16 in rows for a 50% key on 64 tasks.
+The [balance table](earlier-measurements.md#balance) predates this chooser. With it, `bench-graph` gave 1.16 in rows for a 50% key on 64 tasks.
 
 `standard.sql` with every query in a cohort of its own had 329 MB of state in place of 195 MB, after 6 s at 250,000 events/s. At da9b14b9 on
 8 tasks it took 1,219 ns per event in place of 1,154, and mix 1 took 4,134 in place of 4,363, in single runs.

@@ -56,3 +56,29 @@ reads the removed records too, so a single lost row shows.
 
 On the bundled broker with 30 s of retention, a feed of 8,000 trades stopped for 42 s, after which the source was empty and 7,795 results were
 committed. The worker was then killed. After a watermark advance, the new one committed 204 more rows from the archive.
+
+## Rules in release 0.4.0
+
+A record waits while the watermark is below it: over a weekend without trades, or behind a silent partition. Retention does not
+remove such a record from the queries. The leader copies it, byte for byte, to the topic `bullpen.archive.DATAFLOW`, and a
+reader takes from there the offsets that the source no longer has. The copies are deleted when a checkpoint has passed them.
+
+| The leader copies, from the last checkpoint on | When |
+| --- | --- |
+| A record that `retention.ms` is about to remove | Half of the retention is left, or 10 minutes if that is less. Its Kafka timestamp counts. |
+| Every new record of a `CreateTime` partition that has no more recent one, as in a backfill | As it arrives, with a fetch that always waits at the broker |
+| A record that `retention.bytes` is about to remove | Its successors fill half of the limit, by an estimate from samples |
+| Every partition, early | The output has not advanced for 5 s, also because no worker runs |
+| One partition, early | It is read to its end and has had no record for 5 s |
+
+Kafka can delete a backfilled record milliseconds after its arrival. The leader's fetches miss fewer of them than a stock consumer's, and a reader waits 10 s for a
+copy before its queries fail. No consumer is certain to get every such record, so raise `retention.ms` during a backfill if you can.
+
+Nothing is copied while the queries keep up with a live feed. For the first two minutes of a wait, or a tenth of the retention if that is less, early copies are made only while at most 1,000,000 offsets of the stream
+wait and the archive is below 128 MiB, unless the topic has `retention.bytes`. The copies include the records behind a producer's open transaction, and an unreachable stream or a partition without a leader
+delays those of no other.
+
+While no coordinator runs, one worker copies the records that are about to be removed. It holds a lease in the topic `bullpen.archiver-lease`, and any other worker replaces it if it fails or cannot reach the Kafka cluster of a source.
+
+An archive stops growing at 8 GiB before compression, so that a partition that stays silent
+cannot fill the brokers' disks. Beyond that, and while no coordinator or worker runs, records last only as long as the source keeps them.

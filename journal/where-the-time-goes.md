@@ -7,7 +7,7 @@ The time of a step could be seen only in debug logs that were copied from every 
 ## Design
 
 Each task keeps the times of its last 32 steps, and `SHOW STEPS` fetches them on request. Heartbeats were the alternative, but they reach the leader five times a second from every worker, whether or not anyone looks.
-The coordinator reduces each phase to its quantiles, so the result does not grow with the tasks. `bench` polls it, so a remote cluster gives the same table. [The manual](../docs/benchmark.md#where-the-time-goes) defines the figures.
+The coordinator reduces each phase to its quantiles, so the result does not grow with the tasks. `bench` polls it, so a remote cluster gives the same table. [The manual](../docs/benchmark.md#figures) defines the figures.
 
 The limit is the mean task's computing in a step, plus the floor: the latency of Kafka's own transactional producer and consumer on the same brokers, during the run.
 

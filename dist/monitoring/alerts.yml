@@ -1,4 +1,4 @@
-# Prometheus alerting rules. docs/alerts.md says what to do about each alert. Scrape one cluster per job.
+# Prometheus alerting rules. docs/monitoring.md says what to do about each alert. Scrape one cluster per job.
 groups:
   - name: bullpen
     # Rules run in order. The first four name causes, and suppress the later alerts that would be their symptoms.

@@ -7,7 +7,7 @@
 `open_interest` became the open, because the first name with the word won. Only text columns were keys, and joining them made NULL and `''` equal.
 
 Candles now prefer four names that differ only in the word, refuse other ambiguous names, and name their columns. Keys are quoted where they could be confused.
-A result does not say which numbers are keys, so check boxes show the default (see docs/console.md) and change it. A note counts rows that repeat a time within
+A result does not say which numbers are keys, so check boxes show the default (see [the rule](../console-and-audit.md#live-results)) and change it. A note counts rows that repeat a time within
 a series, which is how a missing key shows.
 
 The bug has no script. Its cases in `fidelity.js`: "candles use columns with matching names" and "distinct keys have distinct series".

@@ -1,4 +1,4 @@
-"""Runs the same events and queries in Bullpen, DuckDB and Hazelcast Jet, each on one thread. docs/peers.md has the method."""
+"""Runs the same events and queries in Bullpen, DuckDB and Hazelcast Jet, each on one thread. docs/comparisons.md has the method."""
 
 import argparse
 import os
