@@ -107,6 +107,7 @@ final class BenchmarkRun {
         }
         initialRecordCount = countSourceRecords();
         try (Generator generator = Generator.start(settings.feeds(), log::openAppender)) {
+            progress.accept("The paced feed has started");
             Instant warmUpEnd = generator.getStart().plus(settings.warmUp());
             latency = new LatencyRecorder(
                     generator::findSendTimeNanos, ChronoUnit.NANOS.between(Instant.EPOCH, warmUpEnd));
