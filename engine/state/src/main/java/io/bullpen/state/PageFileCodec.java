@@ -13,12 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Compresses the pages of a {@link PageFile}. It omits discarded entries, stores the others as {@link ByteColumns} where many are
- * alike, and passes that to Zstandard. See journal/checkpoint-compression.md.
+ * Compresses the pages of a {@link PageFile}. It omits discarded entries, and codes the others as {@link ByteColumns} where many are
+ * alike. Zstandard gets the remaining entries and the headers of the columns. See journal/checkpoint-compression.md.
  *
  * <pre>
- * file:    | length of the body: varint | the body, in Zstandard frames |
- * body:    | length of the entry list: varint | entry list | each matrix, in the order of their first entries |
+ * file:    | end of the padding: int32 | planes of each matrix | padding | length of the body: varint | the body, in Zstandard frames |
+ * body:    | length of the entry list: varint | entry list | rows or headers of each matrix, in the order of their first entries |
  * entries: | for each page: number of its structure: varint | size of each entry, negative if it is discarded: varint | 0 |
  * </pre>
  */
@@ -30,6 +30,9 @@ public final class PageFileCodec {
 
     /** Larger entries share a matrix only if their sizes are equal. Most have columns of their own. */
     private static final int MAX_PADDED_BYTES = 2048;
+
+    /** A tile of larger entries would exceed the second cache. */
+    private static final int MAX_TRANSPOSED_BYTES = 16 << 10;
 
     /** Shorter columns would gain less than their descriptions take. */
     private static final int MIN_ROW_COUNT = 48;
@@ -59,6 +62,7 @@ public final class PageFileCodec {
     /** Returns the pages of what {@link PageFile#takeCompressedBytes} has returned. Discarded entries are zeros. */
     public static ByteSlice decompressPages(ByteSlice compressed) {
         ByteReader file = new ByteReader(compressed);
+        ByteReader planes = new ByteReader(file.readBytes(file.readInt() - Integer.BYTES));
         byte[] body = new byte[file.readVarintAsInt()];
         ByteSlice frame = file.readBytes(file.getRemaining());
         Zstd.decompressByteArray(body, 0, body.length, frame.array(), frame.offset(), frame.length());
@@ -72,9 +76,10 @@ public final class PageFileCodec {
             }
         }
         byte[] pages = new byte[codec.length];
+        ColumnTile tile = new ColumnTile();
         for (ByteColumns matrix : codec.matrices) {
             if (codec.isTransposed(matrix)) {
-                matrix.readColumns(source, pages);
+                matrix.readColumns(pages, tile, source, planes);
             } else {
                 matrix.readRows(source, pages);
             }
@@ -94,40 +99,42 @@ public final class PageFileCodec {
 
     /** {@code pages} has the bytes of all added pages. */
     ByteSlice compressPages(byte[] pages) {
-        ByteWriter body = new ByteWriter(entryList.getLength()
-                + ByteWriter.MAX_VARINT_BYTES
-                + matrices.stream()
-                        .mapToInt(matrix -> matrix.getMaxBytes(isTransposed(matrix)))
-                        .sum());
+        ByteWriter body = new ByteWriter(entryList.getLength() + length / 16);
+        ByteWriter file = new ByteWriter(length / 2);
+        ColumnTile tile = new ColumnTile();
         body.writeSlice(entryList.toSlice());
+        file.writeInt(0);
         for (ByteColumns matrix : matrices) {
             if (isTransposed(matrix)) {
-                matrix.writeColumns(pages, body);
+                matrix.writeColumns(pages, tile, body, file);
             } else {
                 matrix.writeRows(pages, body);
             }
         }
-        // The pages have been copied, so their array can take the result.
-        return compressBody(body, pages);
+        if (file.getLength() > Integer.BYTES) {
+            file.writeBytes(new byte[BitPlanes.PADDING_BYTES], 0, BitPlanes.PADDING_BYTES);
+        }
+        ByteWriter.putInt(file.getArray(), 0, file.getLength());
+        compressBody(body, file);
+        return file.toSlice();
     }
 
-    private static ByteSlice compressBody(ByteWriter body, byte[] freeArray) {
-        int capacity = ByteWriter.MAX_VARINT_BYTES
-                + body.getLength()
-                + Math.ceilDiv(body.getLength(), FRAME_BYTES) * ((int) Zstd.compressBound(FRAME_BYTES) - FRAME_BYTES);
-        byte[] file = freeArray.length >= capacity ? freeArray : new byte[capacity];
-        int end = ByteWriter.putVarint(file, 0, body.getLength());
+    private static void compressBody(ByteWriter body, ByteWriter file) {
+        file.writeVarint(body.getLength());
         try (ZstdCompressCtx context = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL)) {
             for (int start = 0; start < body.getLength(); start += FRAME_BYTES) {
                 int byteCount = Math.min(FRAME_BYTES, body.getLength() - start);
-                end += context.compressByteArray(file, end, file.length - end, body.getArray(), start, byteCount);
+                int maxBytes = (int) Zstd.compressBound(byteCount);
+                byte[] bytes = file.reserve(maxBytes);
+                int end = file.getLength();
+                file.setLength(
+                        end + context.compressByteArray(bytes, end, maxBytes, body.getArray(), start, byteCount));
             }
         }
-        return new ByteSlice(file, 0, end);
     }
 
     private void addEntry(int structureNumber, int signedSize) {
-        if (signedSize > 0 && signedSize % Long.BYTES != 0) {
+        if (signedSize > MAX_TRANSPOSED_BYTES || (signedSize > 0 && signedSize % Long.BYTES != 0)) {
             matrices.getFirst().addEntry(length, signedSize);
         } else if (signedSize > 0) {
             int sizeClass = signedSize > MAX_PADDED_BYTES

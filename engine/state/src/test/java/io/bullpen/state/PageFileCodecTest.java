@@ -2,6 +2,7 @@ package io.bullpen.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import java.util.Arrays;
@@ -45,6 +46,30 @@ class PageFileCodecTest {
 
         assertThat(PageFileCodec.decompressPages(compressPages()).copyBytes())
                 .isEqualTo(expected.toSlice().copyBytes());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void restoresLinesWithEveryWidthAndNumberOfOutliers(int seed) {
+        Random random = new Random(seed);
+        int columnCount = Long.BYTES * random.nextInt(1, 400);
+        int entryCount = random.nextInt(48, 400);
+        byte[] entries = new byte[entryCount * columnCount];
+        for (int column = 0; column < columnCount; column++) {
+            int width = random.nextInt(Byte.SIZE + 1);
+            int outlierWidth = random.nextInt(width, Byte.SIZE + 1);
+            int outlierCount = random.nextInt(1 << random.nextInt(1, 7));
+            for (int entry = 0; entry < entryCount; entry++) {
+                int bits = random.nextInt(1 << (random.nextInt(64) < outlierCount ? outlierWidth : width));
+                entries[entry * columnCount + column] = (byte) ByteReader.decodeZigzag(bits);
+            }
+        }
+        PageLayout layout = new PageLayout();
+        layout.addEntry(columnCount);
+        pages.writeBytes(entries, 0, entries.length);
+        codec.addPage(0, entries.length, layout);
+
+        assertThat(PageFileCodec.decompressPages(compressPages()).copyBytes()).isEqualTo(entries);
     }
 
     @Test

@@ -36,6 +36,9 @@ final class PageUploader {
     /** A smaller file delays no commit. */
     private static final int MIN_QUEUED_BYTES = 1 << 19;
 
+    /** After this time, a checkpoint takes no more turns. One transaction at a time uploads only about 13 MB/s to busy brokers. */
+    private static final int MAX_QUEUED_MILLIS = 2000;
+
     private final Scope scope;
     private final UploadQueue queue;
     private final CheckpointWriter writer;
@@ -83,7 +86,9 @@ final class PageUploader {
     /** Writes those of {@code files} that are frozen, and then a manifest of all. Their names extend that of {@code target}. */
     CompletableFuture<Upload> uploadFiles(CheckpointWriter.Target target, List<PageFile> files) {
         List<PageFile> frozen = files.stream().filter(PageFile::isFrozen).toList();
-        return Pipeline.mapAll(scope, frozen, writer.countConcurrentWrites(), file -> writePageFile(target, file))
+        long startMillis = scope.getElapsedMillis();
+        return Pipeline.mapAll(
+                        scope, frozen, writer.countConcurrentWrites(), file -> writePageFile(target, file, startMillis))
                 .thenComposeAsync(
                         written -> {
                             for (int index = 0; index < frozen.size(); index++) {
@@ -101,10 +106,13 @@ final class PageUploader {
     }
 
     /** A blob store takes no results, and needs many requests in flight. */
-    private CompletableFuture<StateFile> writePageFile(CheckpointWriter.Target target, PageFile file) {
+    private CompletableFuture<StateFile> writePageFile(
+            CheckpointWriter.Target target, PageFile file, long startMillis) {
         Supplier<CompletableFuture<StateFile>> upload =
                 () -> writer.writeFile(target.withSuffix("pages" + file.getNumber()), file.takeCompressedBytes());
-        return writer.writesToLog() && file.getFrozenBytes() >= MIN_QUEUED_BYTES
+        return writer.writesToLog()
+                        && file.getFrozenBytes() >= MIN_QUEUED_BYTES
+                        && scope.getElapsedMillis() - startMillis < MAX_QUEUED_MILLIS
                 ? queue.runInTurn(scope, upload)
                 : upload.get();
     }
