@@ -227,7 +227,8 @@ final class ColumnParser {
         boolean header = key.value().startsWith(ColumnSource.Metadata.HEADER_PREFIX);
         boolean suitable = switch (header ? ColumnSource.Metadata.KEY : key.value()) {
             case ColumnSource.Metadata.KEY -> kind != TypeKind.BOOLEAN;
-            case ColumnSource.Metadata.TIMESTAMP -> kind == TypeKind.TIMESTAMP;
+            case ColumnSource.Metadata.TIMESTAMP ->
+                kind == TypeKind.TIMESTAMP && !leaf.type().isTime();
             case ColumnSource.Metadata.PARTITION -> kind == TypeKind.INT || kind == TypeKind.BIGINT;
             case ColumnSource.Metadata.OFFSET -> kind == TypeKind.BIGINT;
             default -> false;

@@ -17,7 +17,8 @@ public record InferredParameter(SqlType type, boolean zoned, String sample) {
 
     public static InferredParameter of(SqlType type) {
         String sample = switch (type.kind()) {
-            case TIMESTAMP -> type.isDate() ? "2000-01-01" : "2000-01-01 00:00:00.000001";
+            case TIMESTAMP ->
+                type.isDate() ? "2000-01-01" : type.isTime() ? "00:00:00.000001" : "2000-01-01 00:00:00.000001";
             case INTERVAL -> "1s";
             case DECIMAL -> "0.1";
             case BOOLEAN, INT, BIGINT, DOUBLE, VARCHAR -> "1";

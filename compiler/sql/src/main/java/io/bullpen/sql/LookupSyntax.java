@@ -69,7 +69,7 @@ public record LookupSyntax(
                             ? Long.valueOf(text)
                             : null;
                 case BOOLEAN -> kind == Kind.BOOLEAN ? Boolean.valueOf(text) : null;
-                case TIMESTAMP -> kind == Kind.TIME ? Timestamps.tryParseTimestamp(text) : null;
+                case TIMESTAMP -> kind == Kind.TIME && !type.isTime() ? Timestamps.tryParseTimestamp(text) : null;
                 case DECIMAL, DOUBLE, INTERVAL -> null;
             };
         }

@@ -4,7 +4,6 @@ import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
-import io.bullpen.data.TypeKind;
 import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.SourcePartitioning;
@@ -178,7 +177,7 @@ public final class StreamDefinition {
         }
         int index = columns.getIndex(timeColumn);
         SqlType type = columns.listColumns().get(index).type();
-        if (type.kind() != TypeKind.TIMESTAMP || type.isDate()) {
+        if (!type.isTimestamp()) {
             throw timeColumn.createError(
                     SqlState.DATATYPE_MISMATCH,
                     "event-time column \"%s\" is %s; declare it as TIMESTAMP".formatted(timeColumn.value(), type));

@@ -4,6 +4,7 @@ import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
+import io.bullpen.sql.lexer.Timestamps;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
@@ -49,6 +50,7 @@ public final class ValueText {
             case Long nanos
             when type.isDate() ->
                 LocalDate.ofEpochDay(nanos / type.getResolutionNanos()).toString();
+            case Long nanos when type.isTime() -> formatTimestamp(nanos).substring("1970-01-01 ".length());
             case Long nanos when type.kind() == TypeKind.TIMESTAMP -> formatTimestamp(nanos);
             case List<?> elements ->
                 elements.stream().map(ValueText::quoteElement).collect(Collectors.joining(",", "{", "}"));
@@ -125,7 +127,9 @@ public final class ValueText {
                 case DECIMAL -> rescaleDecimal(parseNumber(text), type);
                 case TIMESTAMP ->
                     Math.multiplyExact(
-                            Math.floorDiv(parseTimestamp(text), type.getResolutionNanos()), type.getResolutionNanos());
+                            Math.floorDiv(
+                                    type.isTime() ? parseTime(text) : parseTimestamp(text), type.getResolutionNanos()),
+                            type.getResolutionNanos());
             };
         } catch (ArithmeticException _) {
             throw new QueryException(
@@ -160,6 +164,15 @@ public final class ValueText {
                     "invalid timestamp \"%s\"; write it like 2027-01-08 21:00:00, with a year from 1678 to 2261"
                             .formatted(text));
         }
+    }
+
+    private static long parseTime(String text) {
+        Long nanos = Timestamps.tryParseTime(text);
+        if (nanos == null) {
+            throw new QueryException(
+                    SqlState.INVALID_DATETIME_FORMAT, "invalid time \"%s\"; write it like 09:30:00".formatted(text));
+        }
+        return nanos;
     }
 
     /** Rounds {@code epochNanos} down to a value of {@code type}. */

@@ -26,6 +26,7 @@ public final class EpochUnit {
     private static final int MAX_SECOND_DIGITS = 10;
 
     private final SqlType type;
+    private final boolean isTime;
     private final long unitNanos;
     private final long resolutionNanos;
     private final long minEpoch;
@@ -43,11 +44,17 @@ public final class EpochUnit {
     private EpochUnit(SqlType type, long unitNanos, long firstPlausibleNanos, boolean acceptsAllTimes) {
         this.acceptsAllTimes = acceptsAllTimes;
         this.type = type;
+        isTime = type.isTime();
         this.unitNanos = unitNanos;
-        this.firstPlausibleNanos = firstPlausibleNanos;
+        this.firstPlausibleNanos = type.isTime() ? 0 : firstPlausibleNanos;
         resolutionNanos = type.getResolutionNanos();
-        minEpoch = Math.ceilDiv(acceptsAllTimes ? Long.MIN_VALUE : FIRST_SECOND * NANOS_PER_SECOND, unitNanos);
-        maxEpoch = (acceptsAllTimes ? Long.MAX_VALUE : END_SECOND * NANOS_PER_SECOND - 1) / unitNanos;
+        minEpoch = type.isTime()
+                ? 0
+                : Math.ceilDiv(acceptsAllTimes ? Long.MIN_VALUE : FIRST_SECOND * NANOS_PER_SECOND, unitNanos);
+        maxEpoch = (type.isTime()
+                        ? NANOS_PER_DAY - 1
+                        : acceptsAllTimes ? Long.MAX_VALUE : END_SECOND * NANOS_PER_SECOND - 1)
+                / unitNanos;
     }
 
     /** Returns a unit that an option or a schema states. */
@@ -75,11 +82,11 @@ public final class EpochUnit {
                 type, type.getResolutionNanos(), type.precision() % 3 == 1 ? END_OF_1979_NANOS : END_OF_1970_NANOS);
     }
 
-    /** Returns the unit of a table whose {@code 'timestamp-unit'} is {@code declaredNanos}. A DATE always counts days. */
+    /** Returns the unit of a table whose {@code 'timestamp-unit'} is {@code declaredNanos}. A DATE always counts days, and a TIME ignores the option. */
     public EpochUnit applyOption(@Nullable Long declaredNanos) {
         return type.isDate()
                 ? ofDeclared(type, NANOS_PER_DAY)
-                : declaredNanos == null ? this : ofDeclared(type, declaredNanos);
+                : declaredNanos == null || type.isTime() ? this : ofDeclared(type, declaredNanos);
     }
 
     /** Converts a binary integer. It accepts 0, which means the same in every unit, and often stands for no time. */
@@ -113,7 +120,7 @@ public final class EpochUnit {
         if (!isOrdinarySecond(epochSecond)) {
             checkResultInstant(epochSecond, nanoOfSecond);
         }
-        return truncateNanos(epochSecond * NANOS_PER_SECOND + nanoOfSecond);
+        return truncateNanos(checkTimeOfDay(epochSecond * NANOS_PER_SECOND + nanoOfSecond));
     }
 
     private void checkResultInstant(long epochSecond, int nanoOfSecond) throws InvalidRecordException {
@@ -166,7 +173,18 @@ public final class EpochUnit {
                             nanos / unitNanos,
                             LocalDate.ofEpochDay(nanos / NANOS_PER_DAY).getYear()));
         }
-        return resolutionNanos > stepNanos ? truncateNanos(nanos) : nanos;
+        return checkTimeOfDay(resolutionNanos > stepNanos ? truncateNanos(nanos) : nanos);
+    }
+
+    boolean isTime() {
+        return isTime;
+    }
+
+    private long checkTimeOfDay(long nanos) throws InvalidRecordException {
+        if (isTime && (nanos < 0 || nanos >= NANOS_PER_DAY)) {
+            throw createRangeError(Math.floorDiv(nanos, unitNanos));
+        }
+        return nanos;
     }
 
     private long truncateNanos(long nanos) {
@@ -174,6 +192,11 @@ public final class EpochUnit {
     }
 
     private InvalidRecordException createRangeError(Object epoch) {
+        if (isTime) {
+            return new InvalidRecordException(
+                    "%s is not within a day for %s, whose numbers count units of %d ns since midnight"
+                            .formatted(epoch, type, unitNanos));
+        }
         String correction = type.isDate()
                 ? "a number in a DATE counts days, so write it like 2027-01-08 or declare a TIMESTAMP"
                 : "check 'timestamp-unit'";

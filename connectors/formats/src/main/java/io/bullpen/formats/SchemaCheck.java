@@ -3,7 +3,6 @@ package io.bullpen.formats;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
-import io.bullpen.data.TypeKind;
 import io.bullpen.plan.table.SchemaHistory;
 import io.bullpen.plan.table.StreamTable;
 import java.util.ArrayList;
@@ -42,7 +41,7 @@ public final class SchemaCheck {
             return false;
         }
         SqlType column = reader.getColumn().type();
-        usesTimestampUnit |= column.kind() == TypeKind.TIMESTAMP && !column.isDate() && kind != ScalarKind.TIMESTAMP;
+        usesTimestampUnit |= column.isTimestamp() && kind != ScalarKind.TIMESTAMP;
         return kind.canFill(column.kind());
     }
 

@@ -46,7 +46,10 @@ public final class TextKernels {
     public static Kernel createValueKernel(FieldReader reader, byte firstByte) {
         return switch (reader.domain.kind) {
             case VARCHAR -> (scan, first) -> readStrings(scan, first, reader.getStrings());
-            case TIMESTAMP -> firstByte == '"' ? (scan, first) -> readTimestamps(scan, first, reader) : Kernel.NONE;
+            case TIMESTAMP ->
+                firstByte == '"' && !reader.getColumn().type().isTime()
+                        ? (scan, first) -> readTimestamps(scan, first, reader)
+                        : Kernel.NONE;
             case INT, BIGINT, DECIMAL ->
                 firstByte == '"' || reader.domain.safeIntegerDigits <= 0
                         ? Kernel.NONE

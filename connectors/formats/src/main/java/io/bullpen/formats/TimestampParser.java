@@ -36,6 +36,9 @@ final class TimestampParser {
     long parseTimestamp(byte[] text, int textStart, int textEnd, EpochUnit unit) throws InvalidRecordException {
         start = textStart;
         end = textEnd;
+        if (unit.isTime()) {
+            return parseTime(text, unit);
+        }
         if (end - start < MINUTE_LENGTH) {
             long epochDay = readDate(text);
             checkSyntax(index == end, text);
@@ -57,6 +60,24 @@ final class TimestampParser {
         }
         checkSyntax(index == end, text);
         return unit.convertInstant(second, nanoOfSecond);
+    }
+
+    /** Parses {@code HH:mm[:ss[.fffffffff]]}. */
+    private long parseTime(byte[] text, EpochUnit unit) throws InvalidRecordException {
+        index = start;
+        try {
+            long second = readHoursAndMinutes(text);
+            int nanoOfSecond = 0;
+            if (trySkip(text, ':')) {
+                second += readTwoDigits(text, 59);
+                nanoOfSecond = trySkip(text, '.') ? readFraction(text) : 0;
+            }
+            checkSyntax(index == end, text);
+            return unit.convertInstant(second, nanoOfSecond);
+        } catch (InvalidRecordException _) {
+            throw new InvalidRecordException(
+                    Utf8.quoteExcerpt(text, start, end) + " is not a time such as \"09:30:00.25\"");
+        }
     }
 
     /** Returns true if all times in the last minute are valid. */

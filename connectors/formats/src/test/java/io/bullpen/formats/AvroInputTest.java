@@ -174,9 +174,30 @@ class AvroInputTest {
                 .map(value -> encodeValue(schema, "{'v':{" + value + "}}"))
                 .toList();
         for (String type : List.of(
-                "BOOLEAN", "INT", "BIGINT", "DOUBLE", "DECIMAL(9, 4)", "DECIMAL(38, 20)", "VARCHAR", "TIMESTAMP(3)")) {
+                "BOOLEAN",
+                "INT",
+                "BIGINT",
+                "DOUBLE",
+                "DECIMAL(9, 4)",
+                "DECIMAL(38, 20)",
+                "VARCHAR",
+                "TIMESTAMP(3)",
+                "TIME(3)")) {
             declareTable("v " + type, schema, "").compareMutations(records);
         }
+    }
+
+    @Test
+    void readsTimesOfDayInTheUnitOfTheSchema() {
+        String schema = createRecord("Hours", """
+                opens: {'type':'int','logicalType':'time-millis'}
+                closes: {'type':'long','logicalType':'time-micros'}""");
+        byte[] record = encodeValue(schema, "{'opens':34200250,'closes':57600000001}");
+        DecoderComparison times = declareTable("opens TIME(6), closes TIME(0)", schema, "");
+
+        assertThat(times.decodeToText(record)).isEqualTo("1970-01-01T09:30:00.250Z|1970-01-01T16:00:00Z");
+        assertThat(declareTable("opens INT", schema, "").decodeToText(record)).isEqualTo("34200250");
+        times.compareMutations(List.of(record));
     }
 
     @Test

@@ -33,6 +33,23 @@ class JsonInputTest {
 
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
+            '09:30'                => 1970-01-01T09:30:00Z
+            '23:59:59.999999999'   => 1970-01-01T23:59:59.999Z
+            34200250               => 1970-01-01T09:30:00.250Z
+            86400000               => is not within a day
+            -1                     => is not within a day
+            '24:00:00'             => is not a time
+            '09:30:00Z'            => is not a time
+            '1970-01-01T00:00:01Z' => is not a time
+            """)
+    void readsTimeOfDayWithoutTheTimestampUnit(String value, String expected) {
+        assertThat(new DecoderComparison("t TIME(3)", JSON + ", 'timestamp-unit' = 's'")
+                        .decodeToText("{'t':" + value + "}"))
+                .contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
             3 => '2025-02-19T21:20:00.250+0000'  => 2025-02-19T21:20:00.250Z
             3 => '2025-02-19 22:20:00.25+01'     => 2025-02-19T21:20:00.250Z
             3 => '2025-02-19 15:50:00.25 -0530'  => 2025-02-19T21:20:00.250Z

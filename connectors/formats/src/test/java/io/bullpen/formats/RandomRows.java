@@ -75,8 +75,9 @@ final class RandomRows {
                         SqlType.VARCHAR,
                         SqlType.ofDecimal(precision, random.nextInt(precision + 1)),
                         SqlType.ofTimestamp(random.nextInt(10)),
-                        SqlType.DATE)
-                .get(random.nextInt(8));
+                        SqlType.DATE,
+                        SqlType.ofTime(precision % (SqlType.MAX_TIME_PRECISION + 1)))
+                .get(random.nextInt(9));
     }
 
     private Object drawValue(SqlType type) {
@@ -95,7 +96,10 @@ final class RandomRows {
                                 .multiply(BigInteger.valueOf(random.nextBoolean() ? 1 : drawLong()))
                                 .remainder(BigInteger.TEN.pow(type.precision())),
                         type.scale());
-            case TIMESTAMP -> drawLong() / 2 / type.getResolutionNanos() * type.getResolutionNanos();
+            case TIMESTAMP ->
+                (type.isTime() ? random.nextLong(SqlType.DATE.getResolutionNanos()) : drawLong() / 2)
+                        / type.getResolutionNanos()
+                        * type.getResolutionNanos();
         };
     }
 

@@ -78,7 +78,9 @@ class RowDecoderTest {
                 SqlType.ofDecimal(38, 30),
                 SqlType.ofTimestamp(0),
                 SqlType.ofTimestamp(3),
-                SqlType.ofTimestamp(9))) {
+                SqlType.ofTimestamp(9),
+                SqlType.ofTime(0),
+                SqlType.ofTime(6))) {
             for (Long unitNanos : Arrays.asList(null, 1_000L)) {
                 DecoderComparison comparison = new DecoderComparison(RandomRows.createTable(
                         List.of(new Column("v", type, true), new Column("w", type, true)), DataFormat.JSON, unitNanos));

@@ -20,7 +20,7 @@ public enum TypeKind {
     /** The word is a {@link StringDictionary} code; boxed as {@link String}. */
     @Stored("VARCHAR")
     VARCHAR,
-    /** The word counts nanoseconds since the Unix epoch at every precision, also for {@link SqlType#DATE}; boxed as {@link Long}. */
+    /** The word counts nanoseconds since the Unix epoch at every precision, also for a DATE and a {@linkplain SqlType#ofTime TIME}; boxed as {@link Long}. */
     @Stored("TIMESTAMP")
     TIMESTAMP,
     /** The word counts nanoseconds; boxed as {@link Long}. Occurs in expressions, never as a column. */

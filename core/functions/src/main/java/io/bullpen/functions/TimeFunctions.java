@@ -67,6 +67,13 @@ public final class TimeFunctions {
             .withResultType(arguments -> SqlType.ofTimestamp(arguments.getLast().getInteger()))
             .buildWithKernel(call -> createEpochConversion(call.type().getResolutionNanos()));
 
+    /** Takes a timestamp and then the precision of the resulting TIME. Unlike a cast among timestamps, it is not monotonic. */
+    public static final FunctionDefinition TIME_OF_DAY = defineFunction()
+            .withParameters(TIMESTAMP, new Parameter.IntegerLiteral(0, SqlType.MAX_TIME_PRECISION))
+            .withResultType(arguments -> SqlType.ofTime(arguments.getLast().getInteger()))
+            .withoutFailures()
+            .buildWithKernel(call -> createTimeOfDay(call.type().getResolutionNanos()));
+
     /** Takes a timestamp and then a time zone. Yields the wall-clock time of that zone. */
     public static final FunctionDefinition FROM_UTC_TIMESTAMP = defineFunction("FROM_UTC_TIMESTAMP")
             .withParameters(TIMESTAMP, new Parameter.StringLiteral("UTC"))
@@ -134,6 +141,14 @@ public final class TimeFunctions {
     public static StrictKernel createFixedTruncation(long unitNanos) {
         return (arguments, row, result) ->
                 storeProduct(Math.floorDiv(getNanos(arguments, row), unitNanos), unitNanos, result, row);
+    }
+
+    private static StrictKernel createTimeOfDay(long resolutionNanos) {
+        long dayNanos = SqlType.DATE.getResolutionNanos();
+        return (arguments, row, result) -> {
+            long nanos = Math.floorMod(arguments[0].getWords()[row], dayNanos);
+            result.getWords()[row] = nanos - nanos % resolutionNanos;
+        };
     }
 
     private static StrictKernel createDifference() {

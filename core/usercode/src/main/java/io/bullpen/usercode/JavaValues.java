@@ -9,6 +9,7 @@ import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class JavaValues {
             case DOUBLE -> double.class;
             case DECIMAL -> BigDecimal.class;
             case VARCHAR -> String.class;
-            case TIMESTAMP -> type.isDate() ? LocalDate.class : Instant.class;
+            case TIMESTAMP -> type.isDate() ? LocalDate.class : type.isTime() ? LocalTime.class : Instant.class;
             case INTERVAL -> Duration.class;
         };
     }
@@ -38,7 +39,9 @@ final class JavaValues {
             case DECIMAL -> ((BigDecimal) value).setScale(type.scale(), RoundingMode.UNNECESSARY);
             case TIMESTAMP -> {
                 Instant time = Instant.EPOCH.plusNanos((Long) value);
-                yield type.isDate() ? LocalDate.ofInstant(time, ZoneOffset.UTC) : time;
+                yield type.isDate()
+                        ? LocalDate.ofInstant(time, ZoneOffset.UTC)
+                        : type.isTime() ? LocalTime.ofInstant(time, ZoneOffset.UTC) : time;
             }
             case INTERVAL -> Duration.ofNanos((Long) value);
         };
@@ -56,6 +59,7 @@ final class JavaValues {
                 // This replaces unpaired surrogates, which a vector cannot hold.
                 case String text -> new String(text.getBytes(UTF_8), UTF_8);
                 case LocalDate date -> Duration.ofDays(date.toEpochDay()).toNanos();
+                case LocalTime time -> time.toNanoOfDay() - time.toNanoOfDay() % type.getResolutionNanos();
                 case Instant time -> {
                     long nanos = Duration.between(Instant.EPOCH, time).toNanos();
                     yield Math.subtractExact(

@@ -17,7 +17,9 @@ record TextTable(List<TextColumn> columns, List<List<@Nullable String>> rows) {
                                 column.name(),
                                 column.type().isDate()
                                         ? "DATE"
-                                        : column.type().kind().name()))
+                                        : column.type().isTime()
+                                                ? "TIME"
+                                                : column.type().kind().name()))
                         .toList(),
                 rows.stream().map(row -> formatRow(columns, row)).toList());
     }

@@ -29,8 +29,8 @@ record BoundParameter(WireType type, WireType textType, String sample) {
                         inferred.zoned() || usesTimestamptz ? WireType.TIMESTAMPTZ : WireType.TIMESTAMP;
                 // Days begin at midnight UTC, so only a cast to timestamptz applies the offset of a date.
                 WireType textType = inferred.zoned() ? WireType.TIMESTAMPTZ : WireType.TIMESTAMP;
-                yield inferred.type().isDate()
-                        ? ofType(WireType.DATE)
+                yield !inferred.type().isTimestamp()
+                        ? ofType(WireType.ofColumn(inferred.type()))
                         : new BoundParameter(timestampType, textType, ParameterLiterals.createSample(timestampType));
             }
             case INTERVAL -> new BoundParameter(WireType.TEXT, WireType.TEXT, sample);

@@ -12,8 +12,10 @@ import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -49,6 +51,12 @@ final class ParameterLiterals {
                 yield number.contains("E") ? number : number + "E0";
             }
             case DATE, TIMESTAMP, TIMESTAMPTZ -> convertTime(type, text);
+            case TIME -> {
+                // JDBC's setTime appends the client's offset, which PostgreSQL also ignores.
+                SqlType timeType = SqlType.ofTime(SqlType.MAX_TIME_PRECISION);
+                yield "TIME '" + ValueText.formatValue(ValueText.parseValue(removeOffset(text), timeType), timeType)
+                        + "'";
+            }
             case TEXT, VARCHAR, BPCHAR, UNKNOWN, TEXT_ARRAY -> SqlScript.quoteString(text);
         };
     }
@@ -69,6 +77,7 @@ final class ParameterLiterals {
             case FLOAT4 -> buffer.getFloat();
             case FLOAT8 -> buffer.getDouble();
             case DATE -> LocalDate.ofInstant(BINARY_EPOCH, ZoneOffset.UTC).plusDays(buffer.getInt());
+            case TIME -> formatBinaryTime(buffer.getLong());
             case TIMESTAMP, TIMESTAMPTZ -> BINARY_EPOCH.plus(buffer.getLong(), ChronoUnit.MICROS);
             case TEXT, VARCHAR, BPCHAR, UNKNOWN, TEXT_ARRAY -> FrontendMessage.decodeUtf8(bytes);
         };
@@ -80,7 +89,7 @@ final class ParameterLiterals {
         boolean isNull = literal.equals(NULL);
         boolean needsCast = switch (type) {
             case INT8, NUMERIC -> isNull || INTEGER.matcher(literal).matches();
-            case BOOL, INT2, INT4, FLOAT4, FLOAT8, DATE, TIMESTAMP, TIMESTAMPTZ -> isNull;
+            case BOOL, INT2, INT4, FLOAT4, FLOAT8, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> isNull;
             case TEXT, VARCHAR, BPCHAR, UNKNOWN, TEXT_ARRAY -> false;
         };
         if (!needsCast) {
@@ -96,6 +105,7 @@ final class ParameterLiterals {
                 switch (type) {
                     case NUMERIC -> "1.0";
                     case DATE -> "2000-01-01";
+                    case TIME -> "00:00:00.000001";
                     case TIMESTAMP, TIMESTAMPTZ -> "2000-01-01 00:00:00.000001";
                     default -> "1";
                 });
@@ -118,6 +128,15 @@ final class ParameterLiterals {
     /** Returns the {@code text} of a timestamp without its UTC offset. */
     static String removeOffset(String text) {
         return OFFSET.matcher(text).replaceFirst("$1");
+    }
+
+    private static String formatBinaryTime(long micros) {
+        if (micros < 0 || micros >= TimeUnit.DAYS.toMicros(1)) {
+            throw new QueryException(
+                    SqlState.INVALID_DATETIME_FORMAT,
+                    "binary TIME parameter of %d microseconds is not within a day".formatted(micros));
+        }
+        return LocalTime.ofNanoOfDay(TimeUnit.MICROSECONDS.toNanos(micros)).toString();
     }
 
     private static String convertTime(WireType type, String text) {

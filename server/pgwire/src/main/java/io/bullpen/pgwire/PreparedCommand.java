@@ -222,7 +222,9 @@ final class PreparedCommand {
             case INT8, NUMERIC -> actual.type().isInteger();
             case TIMESTAMP -> actualType == WireType.DATE;
             case TEXT ->
-                expected.type().kind() == actual.type().kind() && actual.type().kind() == TypeKind.TIMESTAMP;
+                expected.type().kind() == actual.type().kind()
+                        && actual.type().kind() == TypeKind.TIMESTAMP
+                        && !actual.type().isTime();
             default -> false;
         };
         if (!keepsValues && reportedColumns != null) {

@@ -2,7 +2,6 @@ package io.bullpen.pgwire;
 
 import io.bullpen.data.Column;
 import io.bullpen.data.SqlType;
-import io.bullpen.data.TypeKind;
 import io.bullpen.session.value.WireType;
 import io.bullpen.sql.ValueText;
 import io.netty.buffer.ByteBuf;
@@ -59,8 +58,7 @@ record RowFormat(List<Column> columns, FormatCodes formats, boolean usesTimestam
     private boolean needsZoneSuffix(int index) {
         SqlType type = columns.get(index).type();
         return usesTimestamptz
-                && type.kind() == TypeKind.TIMESTAMP
-                && !type.isDate()
+                && type.isTimestamp()
                 && (!formats.isBinary(index) || getWireType(index) == WireType.TEXT);
     }
 
@@ -81,6 +79,7 @@ record RowFormat(List<Column> columns, FormatCodes formats, boolean usesTimestam
             case DATE ->
                 output.writeInt(
                         Math.toIntExact(TimeUnit.MICROSECONDS.toDays((Long) value / 1_000 - WireType.EPOCH_MICROS)));
+            case TIME -> output.writeLong((Long) value / 1_000);
             case TIMESTAMP -> output.writeLong(Math.floorDiv((Long) value, 1_000) - WireType.EPOCH_MICROS);
             case TEXT_ARRAY -> writeTextArray(output, (List<?>) value);
             default -> writeText(output, value, type);

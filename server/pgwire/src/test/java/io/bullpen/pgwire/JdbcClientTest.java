@@ -13,6 +13,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -46,8 +47,8 @@ class JdbcClientTest {
             connection
                     .createStatement()
                     .execute(
-                            "CREATE TABLE t (i INT PRIMARY KEY, b BOOLEAN, l BIGINT, d DOUBLE, n DECIMAL(38, 6), s VARCHAR, ts TIMESTAMP(6))");
-            PreparedStatement insert = connection.prepareStatement("INSERT INTO t VALUES (?, ?, ?, ?, ?, ?, ?)");
+                            "CREATE TABLE t (i INT PRIMARY KEY, b BOOLEAN, l BIGINT, d DOUBLE, n DECIMAL(38, 6), s VARCHAR, ts TIMESTAMP(6), t TIME)");
+            PreparedStatement insert = connection.prepareStatement("INSERT INTO t VALUES (?, ?, ?, ?, ?, ?, ?, ?)");
             PreparedStatement select = connection.prepareStatement("SELECT * FROM t WHERE i = ?");
             int key = -2;
             for (String decimal :
@@ -59,7 +60,8 @@ class JdbcClientTest {
                         0.1,
                         new BigDecimal(decimal),
                         "it's $1 \\ é",
-                        LocalDateTime.parse("1999-12-31T23:59:59.123456"));
+                        LocalDateTime.parse("1999-12-31T23:59:59.123456"),
+                        LocalTime.parse("23:59:59.000012"));
                 for (int index = 0; index < values.size(); index++) {
                     insert.setObject(index + 1, values.get(index));
                 }
@@ -85,6 +87,7 @@ class JdbcClientTest {
     @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
             SELECT i FROM t WHERE ts > ? AND ? < n AND s = ? LIMIT ?    | timestamp numeric text int8 | 1
             SELECT i FROM t WHERE i IN (?, ?) OR day BETWEEN ? AND ?    | int4 int4 date date         | 1
+            SELECT i FROM t WHERE ts::time < ?                          | time                        | 1
             SELECT ?, ABS(?), d * ?, ROUND(n, ?) FROM t WHERE ?         | text numeric float8 int8 bool | 4
             SELECT DATE_TRUNC(?, ts), ? - INTERVAL '1' HOUR FROM t      | text timestamp              | 2
             SELECT ?::timestamptz, CAST(? AS INT), TIMESTAMP ?          | timestamptz int4 text       | 3

@@ -7,6 +7,7 @@ import io.bullpen.data.ByteSlice;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogPartition;
 import io.bullpen.simulation.Simulator;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +144,34 @@ class FormatStatementsTest extends SessionFixture {
         execute(CREATE_TRADES.replace("trades", "quotes").replace("json", "avro"));
         assertFails("ALTER TABLE quotes ADD COLUMN a INT", SqlState.FEATURE_NOT_SUPPORTED, "by position");
         execute("ALTER TABLE quotes ADD COLUMN k VARCHAR METADATA FROM 'key'");
+    }
+
+    @Test
+    void readsAndComputesTimesOfDay() throws Exception {
+        appendValue("trades", 0, "{\"ts\":\"2027-01-08 00:00:00.25\",\"opens\":\"23:30\",\"closes\":57600500}");
+        execute("""
+                CREATE TABLE t (ts TIMESTAMP(3), opens TIME(0), closes TIME(3) WITHOUT TIME ZONE, WATERMARK FOR ts AS ts)
+                WITH ('topic' = 'trades', 'format' = 'json')""");
+        execute("CREATE TABLE hours (venue VARCHAR PRIMARY KEY, opens TIME(0) NOT NULL)");
+        execute("INSERT INTO hours VALUES ('XNYS', '09:30'), ('XLON', TIME '08:00:00')");
+
+        assertThat(queryRows("""
+                        SELECT ts::time, opens, closes, opens + INTERVAL '1' HOUR, ts::date + opens, HOUR(closes),
+                          TIMESTAMPDIFF(MINUTE, closes, opens), CAST(closes AS VARCHAR), closes > '16:00' FROM t LIMIT 1"""))
+                .containsExactly("00:00:00.25|23:30:00|16:00:00.5|00:30:00|2027-01-08 23:30:00|16|449|16:00:00.500|t");
+        assertThat(queryRows("SELECT venue, opens FROM hours WHERE opens < TIME '12:00' ORDER BY opens"))
+                .containsExactly("XLON|08:00:00", "XNYS|09:30:00");
+        for (String mixed :
+                List.of("opens < ts", "YEAR(opens)", "opens::date", "COALESCE(opens, ts)", "opens - closes")) {
+            assertFails("SELECT " + mixed + " FROM t LIMIT 1", SqlState.DATATYPE_MISMATCH, "TIME");
+        }
+        assertFails(
+                "INSERT INTO hours VALUES ('X', TIMESTAMP '2027-01-08 09:30:00')", SqlState.DATATYPE_MISMATCH, "TIME");
+        assertFails("SELECT TIME '24:00'", SqlState.INVALID_DATETIME_FORMAT, "time of day");
+        assertFails(
+                "CREATE TABLE u (ts TIME, WATERMARK FOR ts AS ts) WITH ('topic' = 'trades', 'format' = 'json')",
+                SqlState.DATATYPE_MISMATCH,
+                "TIMESTAMP");
     }
 
     @Test

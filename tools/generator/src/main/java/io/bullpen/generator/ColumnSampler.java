@@ -1,5 +1,6 @@
 package io.bullpen.generator;
 
+import io.bullpen.data.SqlType;
 import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.generator.options.ColumnModel;
@@ -78,7 +79,10 @@ final class ColumnSampler {
                 continue;
             }
             values.getWords()[row] = switch (values.getType().kind()) {
-                case TIMESTAMP -> events.getTimeNanos(first + row);
+                case TIMESTAMP ->
+                    values.getType().isTime()
+                            ? Math.floorMod(events.getTimeNanos(first + row), SqlType.DATE.getResolutionNanos())
+                            : events.getTimeNanos(first + row);
                 case DOUBLE -> Double.doubleToLongBits(drawNumber(eventId));
                 default -> drawWord(eventId, events.getTimeNanos(first + row));
             };

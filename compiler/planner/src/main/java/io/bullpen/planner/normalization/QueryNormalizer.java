@@ -148,9 +148,11 @@ public final class QueryNormalizer {
                 addResultChanges(changes, groups.rows(), groups.expiry(), null);
             }
             case UnionNode union ->
-                continueAfter(new UnionNormalizer(union.inputs().stream()
-                                .map(this::normalizeBranch)
-                                .toList())
+                continueAfter(new UnionNormalizer(
+                                union.inputs().stream()
+                                        .map(this::normalizeBranch)
+                                        .toList(),
+                                union.hasAuxiliaryInput())
                         .normalizeUnion(new ColumnBindings(pruner::markRead), this::deriveStateId));
             case StreamJoinNode join ->
                 continueAfter(new JoinNormalizer(
@@ -515,8 +517,8 @@ public final class QueryNormalizer {
             }
             inputs.add(counter.describeRows());
         }
-        continueAfter(
-                new UnionNormalizer(inputs).normalizeUnion(new ColumnBindings(pruner::markRead), this::deriveStateId));
+        continueAfter(new UnionNormalizer(inputs, /* hasAuxiliaryInput= */ false)
+                .normalizeUnion(new ColumnBindings(pruner::markRead), this::deriveStateId));
         var provisional = new Call(
                 ScalarFunction.GREATER,
                 List.of(PhysicalOperator.Combining.INPUT_INDEX, Literal.of(0, SqlType.INT)),

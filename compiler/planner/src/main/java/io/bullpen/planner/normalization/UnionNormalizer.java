@@ -26,14 +26,16 @@ import org.jspecify.annotations.Nullable;
 /** Rewrites a UNION ALL. It moves no row: the order is kept in columns, by which a later exchange merges if it must. */
 final class UnionNormalizer {
     private final List<NormalizedRows> inputs;
+    private final boolean hasAuxiliaryInput;
     private final String name;
     private final Map<ColumnReference, List<Expression>> valuesByColumn = new LinkedHashMap<>();
     private final Set<ColumnReference> fallibleColumns = new HashSet<>();
 
-    UnionNormalizer(List<NormalizedRows> inputs) {
+    UnionNormalizer(List<NormalizedRows> inputs, boolean hasAuxiliaryInput) {
+        this.hasAuxiliaryInput = hasAuxiliaryInput;
         this.inputs = inputs;
         name = Digest.createName(
-                "union",
+                hasAuxiliaryInput ? "auxiliary_union" : "union",
                 inputs.stream()
                         .map(input -> List.of(input.name(), input.pipeline().listOperators()))
                         .toList());
@@ -49,10 +51,12 @@ final class UnionNormalizer {
         var provided = new StreamProperties(findCommonRouting(), null);
         List<SortKey> tieBreakers = addOrderColumns();
         valuesByColumn.put(PhysicalOperator.SEQUENCE, mapInputs(_ -> Literal.of(-1, SqlType.BIGINT)));
-        var union = new PhysicalOperator.Union(mapInputs(index -> valuesByColumn.entrySet().stream()
-                .map(column -> new NamedExpression(
-                        column.getKey().name(), column.getValue().get(index)))
-                .toList()));
+        var union = new PhysicalOperator.Union(
+                mapInputs(index -> valuesByColumn.entrySet().stream()
+                        .map(column -> new NamedExpression(
+                                column.getKey().name(), column.getValue().get(index)))
+                        .toList()),
+                hasAuxiliaryInput);
         List<Segment.Branch> branches = inputs.stream()
                 .map(input -> new Segment.Branch(
                         input.table(),

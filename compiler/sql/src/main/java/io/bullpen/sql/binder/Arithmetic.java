@@ -23,6 +23,16 @@ final class Arithmetic {
         if (left.type().kind() == TypeKind.INTERVAL && isCommutative) {
             return applyInterval(function, right, Literals.requireIntervalNanos(left, "the interval"));
         }
+        if (function == ScalarFunction.ADD
+                && left.type().isDate()
+                && right.type().isTime()) {
+            return combineDateAndTime(left, right);
+        }
+        if (function == ScalarFunction.ADD
+                && left.type().isTime()
+                && right.type().isDate()) {
+            return combineDateAndTime(right, left);
+        }
         if (left.type().isDate()
                 && function == ScalarFunction.SUBTRACT
                 && !right.type().isInteger()) {
@@ -49,6 +59,21 @@ final class Arithmetic {
         return new Call(function, operands, type);
     }
 
+    private static Expression combineDateAndTime(Expression date, Expression time) {
+        Literal unit = Literals.ofString("MICROSECOND");
+        Literal epoch = Literal.of(0L, SqlType.DATE);
+        Expression micros = buildBinary(
+                ScalarFunction.ADD,
+                "+",
+                LibraryCalls.buildCall(ScalarFunction.TIMESTAMP_DIFF, unit, epoch, date),
+                LibraryCalls.buildCall(
+                        ScalarFunction.TIMESTAMP_DIFF, unit, epoch, Coercions.convertTimeToTimestamp(time)));
+        return Coercions.convertValue(
+                LibraryCalls.buildCall(
+                        ScalarFunction.TO_TIMESTAMP_LTZ, micros, Literals.ofInt(SqlType.MAX_TIME_PRECISION)),
+                SqlType.ofTimestamp(time.type().getFractionDigits()));
+    }
+
     static Expression buildNegation(Expression operand) {
         if (operand.type().kind() == TypeKind.INTERVAL) {
             return Literals.ofInterval(-Literals.requireIntervalNanos(operand, "the interval"));
@@ -72,6 +97,13 @@ final class Arithmetic {
             Literal left = Literal.of(Literals.requireIntervalNanos(operand, "the interval"), SqlType.BIGINT);
             Call total = new Call(function, List.of(left, Literal.of(nanos, SqlType.BIGINT)), SqlType.BIGINT);
             return Literals.ofInterval(Literals.requireInteger(total, "the interval", -Long.MAX_VALUE, Long.MAX_VALUE));
+        }
+        if (operand.type().isTime()) {
+            // A time of day wraps around at midnight.
+            Expression sum = applyInterval(
+                    function, Coercions.convertTimeToTimestamp(operand), nanos % SqlType.DATE.getResolutionNanos());
+            return Coercions.castExplicitly(
+                    sum, SqlType.ofTime(Math.min(sum.type().precision(), SqlType.MAX_TIME_PRECISION)));
         }
         Expression timestamp = Coercions.requireTimestamp(operand, "the operand beside an INTERVAL");
         SqlType type = SqlType.ofTimestamp(Math.max(timestamp.type().precision(), Timestamps.computePrecision(nanos)));

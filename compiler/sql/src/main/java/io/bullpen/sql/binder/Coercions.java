@@ -25,7 +25,22 @@ final class Coercions {
                     "cannot cast %s to %s; use EXTRACT or TIMESTAMPDIFF to turn a time into a number"
                             .formatted(source, type));
         }
+        if ((source.isTime() && type.isDate()) || (source.isDate() && type.isTime())) {
+            throw new QueryException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "cannot cast %s to %s; add a DATE and a TIME for a TIMESTAMP".formatted(source, type));
+        }
+        if (source.isTimestamp() && type.isTime()) {
+            return LibraryCalls.buildCall(ScalarFunction.TIME_OF_DAY, value, Literals.ofInt(type.getFractionDigits()));
+        }
         return convertValue(value, type);
+    }
+
+    /** Returns a TIME as the timestamp on 1970-01-01, and any other {@code value} as it is. */
+    static Expression convertTimeToTimestamp(Expression value) {
+        return value.type().isTime()
+                ? convertValue(value, SqlType.ofTimestamp(value.type().getFractionDigits()))
+                : value;
     }
 
     /** Casts {@code value} to a DECIMAL that has all of its digits. */

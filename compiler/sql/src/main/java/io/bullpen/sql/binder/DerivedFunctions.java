@@ -18,6 +18,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The functions that are abbreviations for others. They need no kernel in the engine and no case in the reference. */
 final class DerivedFunctions {
@@ -75,16 +76,16 @@ final class DerivedFunctions {
                     case "CONCAT", "||" -> buildConcat(arguments.requireCount(1, ScalarFunctions.MAX_ARGUMENT_COUNT));
                     case "CONCAT_WS" -> buildSeparatedConcat(arguments.requireCount(2, MAX_CONCATENATED_COUNT));
                     case "EXTRACT", "DATE_PART" ->
-                        buildExtract(arguments.requireCount(2).getKeyword(0, EXTRACT_UNITS), arguments.getTimestamp(1));
+                        extractField(arguments.requireCount(2).getKeyword(0, EXTRACT_UNITS), arguments, 1);
                     case "YEAR", "QUARTER", "MONTH", "HOUR", "MINUTE", "SECOND" ->
-                        buildExtract(
-                                arguments.function(), arguments.requireCount(1).getTimestamp(0));
+                        extractField(arguments.function(), arguments.requireCount(1), 0);
                     case "DAYOFMONTH" ->
                         buildExtract("DAY", arguments.requireCount(1).getTimestamp(0));
                     case "DAYOFYEAR" ->
                         buildExtract("DOY", arguments.requireCount(1).getTimestamp(0));
                     case "DAYOFWEEK" ->
                         buildSum(buildExtract("DOW", arguments.requireCount(1).getTimestamp(0)), ONE);
+                    case "TIMESTAMPDIFF" -> subtractTimes(arguments.requireCount(3));
                     case "TIMESTAMPADD" -> buildTimestampAddition(arguments.requireCount(3));
                     case "DATE_FORMAT" -> buildDateFormat(arguments.requireCount(2));
                     default -> null;
@@ -181,12 +182,36 @@ final class DerivedFunctions {
                 "SUBSTRING", callFunction("CONCAT", parts), buildSum(callFunction("LENGTH", separator), ONE));
     }
 
+    private static Expression extractField(String unit, Arguments arguments, int index) {
+        boolean readsTime = arguments.getValue(index).type().isTime()
+                && List.of("HOUR", "MINUTE", "SECOND", "EPOCH").contains(unit);
+        return buildExtract(
+                unit,
+                readsTime
+                        ? Coercions.convertTimeToTimestamp(arguments.getValue(index))
+                        : arguments.getTimestamp(index));
+    }
+
     private static Expression buildExtract(String unit, Expression timestamp) {
         return switch (unit) {
             case "DOW" -> callFunction("MOD", buildExtract("ISODOW", timestamp), Literals.ofInt(7));
             case "EPOCH" -> LibraryCalls.buildCall(ScalarFunction.EPOCH_SECONDS, timestamp);
             default -> LibraryCalls.buildCall(ScalarFunction.EXTRACT, Literals.ofString(unit), timestamp);
         };
+    }
+
+    /** Returns null unless an operand is a TIME. */
+    private static @Nullable Expression subtractTimes(Arguments arguments) {
+        List<Expression> operands = arguments.values().subList(1, 3);
+        if (operands.stream().noneMatch(operand -> operand.type().isTime())) {
+            return null;
+        }
+        List<Expression> times = Coercions.adaptLiterals("TIMESTAMPDIFF", operands);
+        return LibraryCalls.buildCall(
+                ScalarFunction.TIMESTAMP_DIFF,
+                arguments.getValue(0),
+                Coercions.convertTimeToTimestamp(times.getFirst()),
+                Coercions.convertTimeToTimestamp(times.getLast()));
     }
 
     private static Expression buildTimestampAddition(Arguments arguments) {

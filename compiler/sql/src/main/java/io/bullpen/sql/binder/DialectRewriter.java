@@ -123,6 +123,16 @@ final class DialectRewriter {
         boolean precedesNegatedString = next.matches("-") && cursor.peekToken(1).kind() == Token.Kind.STRING;
         if (word.matches("interval") && (precedesString || precedesNegatedString || next.kind() == Token.Kind.NUMBER)) {
             appendOperand('"' + INTERVAL_FUNCTION + "\"(" + Intervals.readInterval(cursor) + ")", word);
+        } else if (precedesString && word.matches("time")) {
+            Long nanos = Timestamps.tryParseTime(cursor.readToken().value());
+            SqlType type = nanos == null ? null : Timestamps.findTimeType(nanos);
+            if (type == null) {
+                throw next.createError(
+                        SqlState.INVALID_DATETIME_FORMAT,
+                        "'%s' is not a time of day in microseconds; use the form '09:30:00.250'"
+                                .formatted(next.value()));
+            }
+            appendOperand("CAST(%s AS \"%s\")".formatted(SqlScript.quoteString(next.value()), type), word);
         } else if (precedesString && TIME_TYPES.contains(word.value())) {
             long nanos = Timestamps.parseTimestamp(cursor.readToken());
             if (word.matches("date") && next.value().contains(":")) {

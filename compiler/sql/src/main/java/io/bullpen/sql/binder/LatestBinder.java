@@ -35,7 +35,9 @@ final class LatestBinder {
         long horizonNanos = 0;
         if (call.operandCount() == 4) {
             List<Expression> times = bindDescriptor(context, call, 2, source);
-            if (times.size() != 1 || times.getFirst().type().kind() != TypeKind.TIMESTAMP) {
+            if (times.size() != 1
+                    || times.getFirst().type().kind() != TypeKind.TIMESTAMP
+                    || times.getFirst().type().isTime()) {
                 throw context.createError(
                         call.operand(2),
                         SqlState.DATATYPE_MISMATCH,

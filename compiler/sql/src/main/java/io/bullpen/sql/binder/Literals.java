@@ -3,7 +3,6 @@ package io.bullpen.sql.binder;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
 import io.bullpen.data.SqlType;
-import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.expression.Literal;
 import io.bullpen.sql.InferredParameter;
@@ -76,6 +75,11 @@ final class Literals {
                 NUMBER.matcher(trimmed).matches() ? tryCreateExact(new BigDecimal(trimmed)) : null;
             case DOUBLE -> NUMBER.matcher(trimmed).matches() ? tryCreateDouble(new BigDecimal(trimmed)) : null;
             case TIMESTAMP -> {
+                if (type.isTime()) {
+                    Long nanos = Timestamps.tryParseTime(trimmed);
+                    SqlType timeType = nanos == null ? null : Timestamps.findTimeType(nanos);
+                    yield nanos == null || timeType == null ? null : Literal.of(nanos, timeType);
+                }
                 Long nanos = Timestamps.tryParseTimestamp(trimmed);
                 boolean isDate = type.isDate() && !trimmed.contains(":");
                 yield nanos == null
@@ -102,7 +106,7 @@ final class Literals {
             }
             case INT, BIGINT, DECIMAL -> tryConvertNumber(new BigDecimal(text), type);
             case TIMESTAMP ->
-                type.kind() == TypeKind.TIMESTAMP && Long.parseLong(text) % type.getResolutionNanos() == 0
+                TypeRules.areCompatible(literal.type(), type) && Long.parseLong(text) % type.getResolutionNanos() == 0
                         ? new Literal(text, type)
                         : null;
             default -> null;

@@ -49,6 +49,7 @@ final class OverBinder {
     private final Function<SqlNode, Expression> binder;
     private final List<SqlNode> definitions;
     private final StoredFrames storedFrames;
+    private final ShiftedFrames shiftedFrames;
 
     /** By partition key, the named call for each distinct unnamed one. */
     private final Map<List<Expression>, Map<OverCall, OverCall>> callsByKey = new LinkedHashMap<>();
@@ -66,6 +67,7 @@ final class OverBinder {
         this.binder = binder;
         this.definitions = definitions;
         storedFrames = new StoredFrames(context);
+        shiftedFrames = new ShiftedFrames(context);
     }
 
     /** In a SELECT that runs once, a call that a stream cannot have is computed from stored rows. */
@@ -108,6 +110,11 @@ final class OverBinder {
                 && !context.canStoreRows(input)) {
             return bindEarlierFrame(syntax, window, keys);
         }
+        if (window.isShiftedRange()
+                && AggregateFunction.findFunction(syntax.getName()).isPresent()
+                && !context.canStoreRows(input)) {
+            return bindShiftedFrame(syntax, window, keys, time);
+        }
         Frame frame = columns != null && columns.isStart(time)
                 ? window.bindFrame(context).measureBetweenStarts(columns.window())
                 : window.bindFrame(context);
@@ -133,6 +140,34 @@ final class OverBinder {
                     ? Conditions.buildCoalesce(List.of(delayed, Literals.ofInt(0)))
                     : delayed;
         });
+    }
+
+    private Expression bindShiftedFrame(
+            AggregateSyntax syntax, WindowSpecification window, List<Expression> keys, Expression time) {
+        WindowColumns columns = input.window();
+        if (keys.stream().anyMatch(OverBinder::isSessionGap)) {
+            throw context.createUnsupportedError(
+                    syntax.call(),
+                    "a RANGE frame within SESSION must end at the current row; remove SESSION, or use ROWS");
+        }
+        if (columns != null && columns.isStart(time) && !columns.hasConstantSize()) {
+            throw context.createUnsupportedError(
+                    syntax.call(),
+                    "this frame measures between the ends of windows, which have different lengths; ORDER BY window_end");
+        }
+        FrameCall.Bounds bounds = window.bindBounds(context, List.of(SortKey.ofAscending(time)));
+        long precedingNanos =
+                bounds.start() == FrameCall.Bounds.UNBOUNDED_PRECEDING ? Frame.UNBOUNDED : -bounds.start();
+        return syntax.bindAggregate(
+                binder,
+                call -> bounds.end() == 0
+                        ? addCall(
+                                keys,
+                                new OverCall(
+                                        applyNullTreatment(syntax, call),
+                                        new Frame(Frame.Unit.RANGE, precedingNanos),
+                                        0))
+                        : shiftedFrames.addCall(keys, bounds, applyNullTreatment(syntax, call)));
     }
 
     private Expression bindStoredCall(AggregateSyntax syntax, WindowSpecification window, List<Expression> keys) {
@@ -413,10 +448,16 @@ final class OverBinder {
                 .toReference();
     }
 
-    /** Appends the nodes of the collected calls to {@code relation}. A ranking keeps all rows until it is limited. */
-    Relation appendNodes(Relation relation) {
+    /** Appends the nodes of the collected calls to {@code relation}. A ranking keeps all rows until it is limited. Later nodes read {@code laterValues}. */
+    Relation appendNodes(Relation relation, List<Expression> laterValues) {
+        if (!shiftedFrames.isEmpty() && !ranks.isEmpty()) {
+            throw new QueryException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a SELECT has both a ranking within windows and a RANGE frame that does not end at the current row; rank in a subquery");
+        }
         LogicalNode node = appendCalls(appendCalls(relation.node(), callsByKey), delaysByKey);
-        return storedFrames.appendTable(appendRankings(relation.withNode(node)));
+        return storedFrames.appendTable(
+                appendRankings(shiftedFrames.appendNodes(relation.withNode(node), laterValues)));
     }
 
     private static LogicalNode appendCalls(LogicalNode source, Map<List<Expression>, Map<OverCall, OverCall>> calls) {

@@ -191,8 +191,10 @@ final class SelectBinder {
         UnaryOperator<Relation> firstRows = distinctOn == null
                 ? UnaryOperator.identity()
                 : distinctOn.bindClause(context, term -> bindResultTerm(term, result, resultBinder));
+        List<Expression> laterValues = new ArrayList<>(result.collectColumns());
+        laterValues.add(Objects.requireNonNullElse(qualify, Literals.TRUE));
         Relation rows = overBinder
-                .appendNodes(buildGroupedRelation().withFilter(having))
+                .appendNodes(buildGroupedRelation().withFilter(having), laterValues)
                 .withFilter(qualify)
                 .withScope(result);
         windowColumnChecks.forEach(Runnable::run);

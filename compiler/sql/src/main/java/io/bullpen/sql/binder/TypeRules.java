@@ -27,7 +27,8 @@ final class TypeRules {
     }
 
     static boolean areCompatible(SqlType left, SqlType right) {
-        return left.kind() == right.kind() || (isNumeric(left) && isNumeric(right));
+        return (left.kind() == right.kind() && left.isTime() == right.isTime())
+                || (isNumeric(left) && isNumeric(right));
     }
 
     /** Returns the type to which an operand of {@code type} is converted beside a compatible {@code other}. */

@@ -76,6 +76,11 @@ record WindowSpecification(SqlNodeList partitionBy, SqlNodeList orderBy, SqlWind
         return frameClause.isRows() && upper != null && upper.getKind() == SqlKind.PRECEDING;
     }
 
+    /** Returns true for a RANGE frame that ends an interval before or after the current row. */
+    boolean isShiftedRange() {
+        return !frameClause.isRows() && frameClause.getUpperBound() instanceof SqlCall;
+    }
+
     Frame bindFrame(BindingContext context) {
         SqlNode lower = frameClause.getLowerBound();
         SqlNode upper = frameClause.getUpperBound();
@@ -101,7 +106,7 @@ record WindowSpecification(SqlNodeList partitionBy, SqlNodeList orderBy, SqlWind
         return new Frame(unit, preceding);
     }
 
-    /** Binds the frame of stored rows, which can also follow the current row. */
+    /** Binds a frame that can also end before or after the current row. */
     FrameCall.Bounds bindBounds(BindingContext context, List<SortKey> order) {
         SqlNode lower = frameClause.getLowerBound();
         SqlNode upper = frameClause.getUpperBound();
@@ -148,6 +153,7 @@ record WindowSpecification(SqlNodeList partitionBy, SqlNodeList orderBy, SqlWind
     private static QueryException createBoundError(BindingContext context, SqlNode bound) {
         return context.createUnsupportedError(
                 bound,
-                "a frame must end at the current row, or before it for an aggregate over ROWS; use BETWEEN n PRECEDING AND CURRENT ROW");
+                "a frame must end at the current row, or for an aggregate also n rows or an interval before it, or an interval after it;"
+                        + " use RANGE BETWEEN CURRENT ROW AND INTERVAL '5' SECOND FOLLOWING, or ROWS n PRECEDING");
     }
 }

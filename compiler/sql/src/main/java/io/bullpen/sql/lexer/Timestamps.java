@@ -1,6 +1,7 @@
 package io.bullpen.sql.lexer;
 
 import io.bullpen.data.SqlState;
+import io.bullpen.data.SqlType;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Timestamps {
     private static final Pattern SYNTAX = Pattern.compile(
             "(\\d{4}-\\d\\d-\\d\\d)(?:[T ](\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?)(Z|[+-]\\d\\d(?::\\d\\d)?)?)?");
+    private static final Pattern TIME_SYNTAX = Pattern.compile("[\\d:.]+");
     private static final int MIN_YEAR = 1678;
     private static final int MAX_YEAR = 2261;
 
@@ -38,6 +40,16 @@ public final class Timestamps {
         } catch (DateTimeException _) {
             return null;
         }
+    }
+
+    /** Parses {@code HH:mm[:ss[.fraction]]} to the nanoseconds since midnight. Returns null if it is invalid. */
+    public static @Nullable Long tryParseTime(String text) {
+        return TIME_SYNTAX.matcher(text.trim()).matches() ? tryParseTimestamp("1970-01-01T" + text.trim()) : null;
+    }
+
+    /** Returns the coarsest type that has the time of day {@code nanos}, or null if that is finer than any TIME. */
+    public static @Nullable SqlType findTimeType(long nanos) {
+        return computePrecision(nanos) > SqlType.MAX_TIME_PRECISION ? null : SqlType.ofTime(computePrecision(nanos));
     }
 
     public static long parseTimestamp(Token literal) {

@@ -55,14 +55,11 @@ public final class TypeParser {
             }
             case "timestamp", "timestamp_ltz", "timestamptz" -> readTimestamp(cursor);
             case "date" -> SqlType.DATE;
-            case "time" ->
-                throw name.createError(
-                        SqlState.FEATURE_NOT_SUPPORTED,
-                        "type \"time\" is not supported; use TIMESTAMP with DATE_FORMAT(t, 'HH:mm')");
+            case "time" -> readTime(cursor);
             default ->
                 throw name.createError(
                         SqlState.FEATURE_NOT_SUPPORTED,
-                        "type \"%s\" is not supported; use BOOLEAN, INT, BIGINT, DOUBLE, DECIMAL, VARCHAR, DATE or TIMESTAMP"
+                        "type \"%s\" is not supported; use BOOLEAN, INT, BIGINT, DOUBLE, DECIMAL, VARCHAR, DATE, TIME or TIMESTAMP"
                                 .formatted(name.value()));
         };
     }
@@ -81,6 +78,19 @@ public final class TypeParser {
             cursor.expectTokens("time", "zone");
         }
         return SqlType.ofTimestamp(precision);
+    }
+
+    private static SqlType readTime(TokenCursor cursor) {
+        int precision =
+                readParameter(cursor, "the TIME precision", SqlType.MAX_TIME_PRECISION, SqlType.MAX_TIME_PRECISION);
+        if (cursor.peekToken().matches("with") && cursor.peekToken(1).matches("time")) {
+            throw cursor.peekToken()
+                    .createError(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "a TIME has no zone; convert the timestamp with FROM_UTC_TIMESTAMP first");
+        }
+        cursor.tryConsume("without", "time", "zone");
+        return SqlType.ofTime(precision);
     }
 
     private static int readParameter(TokenCursor cursor, String description, int maximum, int defaultValue) {

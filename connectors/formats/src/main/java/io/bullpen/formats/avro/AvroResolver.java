@@ -44,7 +44,8 @@ final class AvroResolver {
         return switch (selection) {
             case Selection.Value(FieldReader reader)
             when kind != null && check.acceptsScalar(kind, selection) -> {
-                long unitNanos = Objects.requireNonNullElse(AvroSchemas.findUnitNanos(schema), 1L);
+                long unitNanos = Objects.requireNonNullElse(
+                        AvroSchemas.findUnitNanos(schema, reader.getColumn().type()), 1L);
                 yield List.of(new ScalarStep(
                         schema, reader, EpochUnit.ofDeclared(reader.getColumn().type(), unitNanos)));
             }

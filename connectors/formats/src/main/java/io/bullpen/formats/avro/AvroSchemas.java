@@ -50,6 +50,15 @@ final class AvroSchemas {
                 .toString();
     }
 
+    /** Is {@link #findUnitNanos(Schema)} for a column of {@code type}. Any column but a TIME reads a time of day as its integer. */
+    static @Nullable Long findUnitNanos(Schema schema, SqlType type) {
+        return switch (schema.getLogicalType()) {
+            case LogicalTypes.TimeMillis _ when type.isTime() -> 1_000_000L;
+            case LogicalTypes.TimeMicros _ when type.isTime() -> 1_000L;
+            case null, default -> findUnitNanos(schema);
+        };
+    }
+
     /** Returns the unit of a date or timestamp schema, or null for any other. */
     static @Nullable Long findUnitNanos(Schema schema) {
         LogicalType logicalType = schema.getLogicalType();
@@ -115,7 +124,7 @@ final class AvroSchemas {
         if (type.isDate()) {
             return EpochUnit.NANOS_PER_DAY;
         }
-        return type.precision() <= 3 ? 1_000_000 : type.precision() <= 6 ? 1_000 : 1;
+        return type.getFractionDigits() <= 3 ? 1_000_000 : type.getFractionDigits() <= 6 ? 1_000 : 1;
     }
 
     static Schema createSchema(SqlType type, @Nullable Long timestampUnitNanos) {
@@ -130,8 +139,17 @@ final class AvroSchemas {
             case TIMESTAMP ->
                 type.isDate()
                         ? LogicalTypes.date().addToSchema(Schema.create(Schema.Type.INT))
-                        : createTimestampSchema(Objects.requireNonNullElse(timestampUnitNanos, getUnitNanos(type)));
+                        : type.isTime()
+                                ? createTimeSchema(type)
+                                : createTimestampSchema(
+                                        Objects.requireNonNullElse(timestampUnitNanos, getUnitNanos(type)));
         };
+    }
+
+    private static Schema createTimeSchema(SqlType type) {
+        return type.getFractionDigits() <= 3
+                ? LogicalTypes.timeMillis().addToSchema(Schema.create(Schema.Type.INT))
+                : LogicalTypes.timeMicros().addToSchema(Schema.create(Schema.Type.LONG));
     }
 
     private static Schema createTimestampSchema(long unitNanos) {

@@ -43,7 +43,7 @@ public final class ScalarStep extends AvroStep {
         return switch (schema.getType()) {
             case BOOLEAN -> "readBoolean";
             case INT, LONG ->
-                AvroSchemas.findUnitNanos(schema) != null
+                AvroSchemas.findUnitNanos(schema, type) != null
                         ? "readTimestamp"
                         : type.kind() == TypeKind.BIGINT ? "readBigint" : "readInteger";
             case FLOAT -> "readFloat";

@@ -4,7 +4,6 @@ import com.google.protobuf.WireFormat;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.Column;
-import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
 import io.bullpen.formats.Digits;
 import io.bullpen.formats.EpochUnit;
@@ -15,11 +14,11 @@ import io.bullpen.formats.TimestampFormatter;
 public final class ProtobufFieldWriter extends FieldWriter {
 
     private final int tag;
-    private final TimestampFormatter dates;
+    private final TimestampFormatter formatter;
 
     ProtobufFieldWriter(Column column, int index) {
         super(column.type(), "", true);
-        dates = new TimestampFormatter(SqlType.DATE);
+        formatter = new TimestampFormatter(type);
         tag = MessageIndex.getTag(
                 index + 1,
                 WireFormat.FieldType.valueOf(ResultMessages.getType(type).name())
@@ -73,8 +72,8 @@ public final class ProtobufFieldWriter extends FieldWriter {
 
     @Override
     public int putTimestamp(byte[] target, int index, int row) {
-        if (type.isDate()) {
-            return putLength(target, index, dates.putTimestamp(target, index + 1, words[row]));
+        if (!type.isTimestamp()) {
+            return putLength(target, index, formatter.putTimestamp(target, index + 1, words[row]));
         }
         target[index + 1] = WellKnownTypes.SECONDS_TAG;
         int secondsEnd = putUnsigned(target, index + 2, Math.floorDiv(words[row], EpochUnit.NANOS_PER_SECOND));

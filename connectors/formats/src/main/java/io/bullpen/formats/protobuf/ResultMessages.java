@@ -64,7 +64,7 @@ final class ResultMessages {
             case BIGINT, INTERVAL -> FieldDescriptor.Type.SINT64;
             case DOUBLE -> FieldDescriptor.Type.DOUBLE;
             case VARCHAR, DECIMAL -> FieldDescriptor.Type.STRING;
-            case TIMESTAMP -> type.isDate() ? FieldDescriptor.Type.STRING : FieldDescriptor.Type.MESSAGE;
+            case TIMESTAMP -> type.isTimestamp() ? FieldDescriptor.Type.MESSAGE : FieldDescriptor.Type.STRING;
         };
     }
 }

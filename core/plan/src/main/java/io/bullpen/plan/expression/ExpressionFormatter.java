@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
@@ -38,6 +39,9 @@ record ExpressionFormatter(Function<ColumnReference, String> columnLabels) {
             case VARCHAR -> "'" + text.replace("'", "''") + "'";
             case TIMESTAMP -> {
                 Instant time = Instant.EPOCH.plusNanos(Long.parseLong(text));
+                if (literal.type().isTime()) {
+                    yield "TIME '" + LocalTime.ofInstant(time, ZoneOffset.UTC) + "'";
+                }
                 yield literal.type().isDate()
                         ? "DATE '" + LocalDate.ofInstant(time, ZoneOffset.UTC) + "'"
                         : "TIMESTAMP '" + time + "'";

@@ -179,6 +179,8 @@ public enum ScalarFunction {
     FROM_UTC_TIMESTAMP(TimeFunctions.FROM_UTC_TIMESTAMP),
     @Stored("TO_TIMESTAMP_LTZ")
     TO_TIMESTAMP_LTZ(TimeFunctions.TO_TIMESTAMP_LTZ),
+    @Stored("TIME_OF_DAY")
+    TIME_OF_DAY(TimeFunctions.TIME_OF_DAY),
     @Stored("TIMESTAMP_DIFF")
     TIMESTAMP_DIFF(TimeFunctions.TIMESTAMP_DIFF);
 

@@ -82,8 +82,12 @@ public record ResultTiming(List<DelayedWindow> windows) {
                 .toList();
     }
 
-    private static List<LogicalNode> listResultInputs(LogicalNode node) {
-        return node instanceof StreamJoinNode join && join.hasLeftRowTimes() ? List.of(join.left()) : node.getInputs();
+    static List<LogicalNode> listResultInputs(LogicalNode node) {
+        return switch (node) {
+            case StreamJoinNode join when join.hasLeftRowTimes() -> List.of(join.left());
+            case UnionNode union -> union.listResultInputs();
+            default -> node.getInputs();
+        };
     }
 
     private static long getOwnDelayNanos(LogicalNode node) {

@@ -70,10 +70,7 @@ public final class WindowStarts {
 
     /** In an outer or ASOF join, a missing right row is a missing match, as it is for any early left row. */
     private static int countRowInputs(LogicalNode node) {
-        return node instanceof StreamJoinNode join
-                        && (join.outer() || join.range().asOf())
-                ? 1
-                : node.getInputs().size();
+        return ResultTiming.listResultInputs(node).size();
     }
 
     private static long boundJoinLagNanos(LogicalNode node) {

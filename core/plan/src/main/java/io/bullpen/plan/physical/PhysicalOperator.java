@@ -290,11 +290,11 @@ public sealed interface PhysicalOperator {
         Combining withInputColumns(List<List<NamedExpression>> newInputColumns);
     }
 
-    /** Passes on the rows of all inputs as they arrive. Each input supplies every column. */
-    record Union(List<List<NamedExpression>> inputColumns) implements Combining {
+    /** Passes on the rows of all inputs as they arrive. Each input supplies every column. An auxiliary last input has no error records. */
+    record Union(List<List<NamedExpression>> inputColumns, boolean hasAuxiliaryInput) implements Combining {
         @Override
         public Combining withInputColumns(List<List<NamedExpression>> newInputColumns) {
-            return new Union(newInputColumns);
+            return new Union(newInputColumns, hasAuxiliaryInput);
         }
     }
 

@@ -83,7 +83,7 @@ final class SyntheticRows implements TaskGraph.SourceRows {
             case DOUBLE -> Double.doubleToRawLongBits(drawNumber() * random.nextDouble());
             case DECIMAL -> random.nextLong(1, (long) Math.pow(10, Math.min(type.precision(), type.scale() + 3)));
             case VARCHAR -> stringCode;
-            case TIMESTAMP -> timeNanos - timeNanos % type.getResolutionNanos();
+            case TIMESTAMP -> type.isTime() ? 0 : timeNanos - timeNanos % type.getResolutionNanos();
         };
     }
 

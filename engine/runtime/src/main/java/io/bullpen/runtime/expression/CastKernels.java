@@ -40,6 +40,8 @@ final class CastKernels {
     private static final Pattern NUMBER_SYNTAX =
             Pattern.compile("[-+]?(?=\\.?\\d)\\d*+(\\.\\d*+)?([Ee][-+]?\\d{1,4})?");
 
+    private static final Pattern TIME_CHARACTERS = Pattern.compile("[\\d:.]+");
+
     private static final DateTimeFormatter TIMESTAMP_SYNTAX = new DateTimeFormatterBuilder()
             .appendValue(ChronoField.YEAR, 4)
             .appendPattern("-MM-dd['T'HH:mm[:ss[")
@@ -125,9 +127,10 @@ final class CastKernels {
             case BOOLEAN -> value -> value.toString().toUpperCase(Locale.ROOT);
             case DECIMAL -> value -> ((BigDecimal) value).toPlainString();
             case TIMESTAMP -> {
-                String fraction = source.precision() <= 0 ? "" : "." + "S".repeat(source.precision());
+                String time = "HH:mm:ss"
+                        + (source.getFractionDigits() == 0 ? "" : "." + "S".repeat(source.getFractionDigits()));
                 DateTimeFormatter format = DateTimeFormatter.ofPattern(
-                        source.isDate() ? "uuuu-MM-dd" : "uuuu-MM-dd HH:mm:ss" + fraction, Locale.ROOT);
+                        source.isDate() ? "uuuu-MM-dd" : source.isTime() ? time : "uuuu-MM-dd " + time, Locale.ROOT);
                 yield value ->
                         format.format(Instant.ofEpochSecond(0, (Long) value).atOffset(ZoneOffset.UTC));
             }
@@ -140,7 +143,11 @@ final class CastKernels {
     private static void parseText(String text, Vector result, int row) {
         boolean valid = switch (result.getType().kind()) {
             case BOOLEAN -> tryParseBoolean(text.toLowerCase(Locale.ROOT), result, row);
-            case TIMESTAMP -> tryParseTimestamp(text, result, row);
+            case TIMESTAMP ->
+                result.getType().isTime()
+                        ? TIME_CHARACTERS.matcher(text).matches()
+                                && tryParseTimestamp("1970-01-01T" + text, result, row)
+                        : tryParseTimestamp(text, result, row);
             default -> tryParseNumber(text, result, row);
         };
         if (!valid) {

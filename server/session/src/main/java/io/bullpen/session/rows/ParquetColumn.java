@@ -85,6 +85,14 @@ record ParquetColumn(PrimitiveType type, Function<Object, Object> converter) {
                             .named(name),
                     value -> (int) Math.floorDiv((Long) value, TimeUnit.DAYS.toNanos(1)));
         }
+        if (type.isTime()) {
+            return new ParquetColumn(
+                    Types.optional(PrimitiveTypeName.INT64)
+                            .as(LogicalTypeAnnotation.timeType(
+                                    /* isAdjustedToUTC= */ false, LogicalTypeAnnotation.TimeUnit.MICROS))
+                            .named(name),
+                    value -> TimeUnit.NANOSECONDS.toMicros((Long) value));
+        }
         boolean hasNanos = type.precision() > MAX_MICROSECOND_PRECISION;
         var unit = hasNanos ? LogicalTypeAnnotation.TimeUnit.NANOS : LogicalTypeAnnotation.TimeUnit.MICROS;
         return new ParquetColumn(

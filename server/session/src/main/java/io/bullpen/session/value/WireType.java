@@ -22,6 +22,7 @@ public enum WireType {
     BPCHAR(1042, -1),
     VARCHAR(1043, -1),
     DATE(1082, 4),
+    TIME(1083, 8),
     TIMESTAMP(1114, 8),
     TIMESTAMPTZ(1184, 8),
     NUMERIC(1700, -1);
@@ -66,7 +67,10 @@ public enum WireType {
             case DECIMAL -> NUMERIC;
             case VARCHAR -> type.equals(TEXT_ARRAY_COLUMN) ? TEXT_ARRAY : TEXT;
             // PostgreSQL's timestamp would lose the digits after the microseconds.
-            case TIMESTAMP -> type.isDate() ? DATE : type.precision() <= MAX_TIMESTAMP_PRECISION ? TIMESTAMP : TEXT;
+            case TIMESTAMP ->
+                type.isDate()
+                        ? DATE
+                        : type.isTime() ? TIME : type.precision() <= MAX_TIMESTAMP_PRECISION ? TIMESTAMP : TEXT;
         };
     }
 
@@ -78,7 +82,7 @@ public enum WireType {
     public static int getTypeModifier(SqlType type) {
         return switch (ofColumn(type)) {
             case NUMERIC -> ((type.precision() << Short.SIZE) | type.scale()) + NUMERIC_MODIFIER_BIAS;
-            case TIMESTAMP -> type.precision();
+            case TIME, TIMESTAMP -> type.getFractionDigits();
             default -> NO_TYPE_MODIFIER;
         };
     }
@@ -96,7 +100,8 @@ public enum WireType {
             case BPCHAR -> "character";
             case VARCHAR -> "character varying";
             case TEXT_ARRAY -> "text[]";
-            case TIMESTAMP -> "timestamp" + (modifier < 0 ? "" : "(" + modifier + ")") + " without time zone";
+            case TIME, TIMESTAMP ->
+                getCatalogName() + (modifier < 0 ? "" : "(" + modifier + ")") + " without time zone";
             case TIMESTAMPTZ -> "timestamp with time zone";
             case NUMERIC -> digits < 0 ? "numeric" : "numeric(%d,%d)".formatted(digits >> Short.SIZE, (short) digits);
             case TEXT, UNKNOWN, DATE -> getCatalogName();

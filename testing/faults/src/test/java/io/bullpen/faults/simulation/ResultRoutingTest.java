@@ -56,6 +56,7 @@ class ResultRoutingTest extends ResultRoutingFixture {
             CAST($n AS DECIMAL(5, 2)); CAST($n AS VARCHAR) || '.00'
             CAST($n AS DOUBLE); CAST($n AS VARCHAR) || '.0'
             $n > 9; CASE WHEN $n > 9 THEN 'true' ELSE 'false' END
+            CAST('09:' || CAST(10 + $n AS VARCHAR) AS TIME(3)); '09:' || CAST(10 + $n AS VARCHAR) || ':00.000'
             CAST('20' || CAST(10 + $n AS VARCHAR) || '-01-02' AS DATE); '20' || CAST(10 + $n AS VARCHAR) || '-01-02'
             CAST('20' || CAST(10 + $n AS VARCHAR) || '-01-02' AS TIMESTAMP(3)); '20' || CAST(10 + $n AS VARCHAR) || '-01-02T00:00:00.000Z'
             """)

@@ -70,7 +70,7 @@ final class AvroRows implements ReferenceFormat {
                 Column column = table.columns().get(index);
                 FieldValue value = input.readColumn(column, getUnitNanos(column.type(), table));
                 if (table.timestampUnitNanos() == null
-                        && !column.type().isDate()
+                        && column.type().isTimestamp()
                         && value instanceof FieldValue.Time(BigDecimal nanos)
                         && nanos.signum() > 0
                         && ColumnValues.isUnitError(nanos.longValue(), 1970)) {
@@ -96,13 +96,13 @@ final class AvroRows implements ReferenceFormat {
     }
 
     static long getUnitNanos(SqlType type, StreamTable table) {
-        return type.isDate()
+        return type.isDate() || type.isTime()
                 ? getUnitNanos(type)
                 : Objects.requireNonNullElse(table.timestampUnitNanos(), getUnitNanos(type));
     }
 
     static long getUnitNanos(SqlType type) {
-        return switch (type.precision()) {
+        return switch (type.isTime() ? type.getFractionDigits() : type.precision()) {
             case -1 -> ColumnValues.DAY_NANOS;
             case 0, 1, 2, 3 -> 1_000_000;
             case 4, 5, 6 -> 1_000;

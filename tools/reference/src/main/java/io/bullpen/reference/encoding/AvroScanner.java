@@ -53,6 +53,7 @@ public final class AvroScanner {
     public static boolean canScan(StreamTable table) {
         return table.format() == DataFormat.AVRO
                 && !table.options().containsKey(FormatOptions.AVRO_SCHEMA)
+                && table.columns().stream().noneMatch(column -> column.type().isTime())
                 && table.listFieldColumns().equals(table.columns());
     }
 

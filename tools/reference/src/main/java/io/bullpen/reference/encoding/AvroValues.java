@@ -197,6 +197,8 @@ final class AvroValues {
     private FieldValue readInteger(String logicalType) throws IOException {
         return switch (logicalType.replace("local-", "")) {
             case "date" -> readTime(ColumnValues.DAY_NANOS);
+            case "time-millis" -> new FieldValue.TimeOfDay(decoder.readLong(), 1_000_000);
+            case "time-micros" -> new FieldValue.TimeOfDay(decoder.readLong(), 1_000);
             case "timestamp-millis" -> readTime(1_000_000);
             case "timestamp-micros" -> readTime(1_000);
             case "timestamp-nanos" -> readTime(1);

@@ -38,6 +38,15 @@ final class ColumnValues {
                     ? either.text()
                     : convertValue(either.other(), column, unitNanos);
         }
+        if (value instanceof FieldValue.TimeOfDay(long count, long countedNanos)) {
+            BigDecimal number = BigDecimal.valueOf(count);
+            return convertValue(
+                    column.type().isTime()
+                            ? new FieldValue.Time(number.multiply(BigDecimal.valueOf(countedNanos)))
+                            : new FieldValue.Integral(number),
+                    column,
+                    unitNanos);
+        }
         if (value == null) {
             checkValue(column.nullable(), column);
             return null;
@@ -53,14 +62,13 @@ final class ColumnValues {
                 case DECIMAL -> convertExact(findNumber(value), column.type());
                 case DOUBLE -> convertDouble(value);
                 case TIMESTAMP -> {
-                    Long nanos = findNanos(
-                            value,
-                            column.type().precision(),
-                            column.type().isDate() ? Long.valueOf(DAY_NANOS) : unitNanos);
-                    yield nanos == null
-                            ? null
-                            : TimeValues.truncateToPrecision(
-                                    nanos, column.type().precision());
+                    Long nanos = column.type().isTime()
+                            ? findTimeOfDay(value, column.type())
+                            : findNanos(
+                                    value,
+                                    column.type().precision(),
+                                    column.type().isDate() ? Long.valueOf(DAY_NANOS) : unitNanos);
+                    yield nanos == null ? null : TimeValues.truncateToType(nanos, column.type());
                 }
             };
             checkValue(converted != null, column);
@@ -137,6 +145,15 @@ final class ColumnValues {
         return number != null && Double.isFinite(number.doubleValue())
                 ? ExactNumbers.checkDouble(number.doubleValue())
                 : null;
+    }
+
+    /** A number counts the units of the precision of {@code type} since midnight. */
+    private static @Nullable Long findTimeOfDay(FieldValue value, SqlType type) {
+        if (value instanceof FieldValue.Text(String text) && findNumeral(value) == null) {
+            return TimeValues.parseTime(text);
+        }
+        Long nanos = findNanos(value, type.getFractionDigits(), Math.powExact(10L, 9 - type.getFractionDigits()));
+        return nanos != null && nanos >= 0 && nanos < DAY_NANOS ? nanos : null;
     }
 
     private static @Nullable Long findNanos(FieldValue value, int precision, @Nullable Long unitNanos) {

@@ -41,6 +41,9 @@ sealed interface FieldValue {
     /** A time in a unit that the schema states. */
     record Time(BigDecimal epochNanos) implements FieldValue {}
 
+    /** An Avro time of day, which is {@code count} in any column but a TIME. */
+    record TimeOfDay(long count, long unitNanos) implements FieldValue {}
+
     /** A value that rejects its record if a column reads it. */
     record Invalid() implements FieldValue {}
 

@@ -57,7 +57,7 @@ final class JsonRows implements ReferenceFormat {
     static String formatValue(Object value, SqlType type) {
         return switch (type.kind()) {
             case DECIMAL -> ((BigDecimal) value).toPlainString();
-            case TIMESTAMP -> TimeValues.formatTimestamp((Long) value, type.precision()) + (type.isDate() ? "" : "Z");
+            case TIMESTAMP -> TimeValues.formatTimestamp((Long) value, type) + (type.isTimestamp() ? "Z" : "");
             default -> value.toString();
         };
     }

@@ -97,7 +97,7 @@ final class ProtobufRows implements ReferenceFormat {
     }
 
     private static TypeKind getWireKind(SqlType type) {
-        return type.isDate() ? TypeKind.VARCHAR : type.kind();
+        return type.isDate() || type.isTime() ? TypeKind.VARCHAR : type.kind();
     }
 
     private static UnknownFieldSet.Field.Builder encodeField(Object value, SqlType type) {

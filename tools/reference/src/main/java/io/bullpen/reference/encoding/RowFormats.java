@@ -1,7 +1,6 @@
 package io.bullpen.reference.encoding;
 
 import io.bullpen.data.Column;
-import io.bullpen.data.TypeKind;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
@@ -49,7 +48,7 @@ public final class RowFormats {
 
     /** Returns true if {@code column} has a date and a time of day. */
     public static boolean isTimestamp(Column column) {
-        return column.type().kind() == TypeKind.TIMESTAMP && !column.type().isDate();
+        return column.type().isTimestamp();
     }
 
     /** Returns the first TIMESTAMP of a result record that is not NULL, or null if it has none or is malformed. */

@@ -3,6 +3,7 @@ package io.bullpen.reference.execution;
 import io.bullpen.plan.logical.JoinRange;
 import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.logical.StreamJoinNode;
+import io.bullpen.plan.logical.UnionNode;
 import io.bullpen.plan.logical.WindowAggregateNode;
 import java.util.List;
 
@@ -18,9 +19,8 @@ final class MissingRows {
     }
 
     private static long findLastResultTime(LogicalNode node, long sourceNanos) {
-        List<Long> inputTimes = node.getInputs().stream()
-                .map(input -> findLastResultTime(input, sourceNanos))
-                .toList();
+        List<Long> inputTimes = (node instanceof UnionNode union ? union.listResultInputs() : node.getInputs())
+                .stream().map(input -> findLastResultTime(input, sourceNanos)).toList();
         if (node instanceof StreamJoinNode join) {
             return findLastJoinTime(join, inputTimes.getFirst(), inputTimes.getLast());
         }

@@ -56,7 +56,7 @@ final class RowOperators {
                 .map(input -> createSource(input, startNanos))
                 .toList();
         return switch (node) {
-            case UnionNode _ -> createUnion(inputs);
+            case UnionNode union -> createUnion(inputs, union.listResultInputs().size());
             case StreamJoinNode join -> new RowJoin(join, inputs.getFirst(), inputs.getLast());
             case ScanNode scan ->
                 appendOperator(
@@ -156,13 +156,14 @@ final class RowOperators {
         };
     }
 
-    private static RowSource createUnion(List<RowSource> inputs) {
+    /** Only the first {@code reportingCount} inputs have error records. */
+    private static RowSource createUnion(List<RowSource> inputs, int reportingCount) {
         return (rowsByStream, watermarkNanos) -> {
             RowOutput output = new RowOutput(new ArrayList<>(), new ArrayList<>());
-            for (RowSource source : inputs) {
-                RowOutput input = source.produceRows(rowsByStream, watermarkNanos);
+            for (int index = 0; index < inputs.size(); index++) {
+                RowOutput input = inputs.get(index).produceRows(rowsByStream, watermarkNanos);
                 input.rows().forEach(row -> output.addRow(row.withoutSource().withKey(List.of())));
-                output.removedRows().addAll(input.removedRows());
+                output.removedRows().addAll(index < reportingCount ? input.removedRows() : List.of());
             }
             output.sortByTime();
             return output;

@@ -132,6 +132,7 @@ final class StrictFunctions {
             case EXTRACT -> values -> TimeValues.extractField((String) values[0], (Long) values[1]);
             case EPOCH_SECONDS ->
                 values -> BigDecimal.valueOf((Long) values[0], 9).setScale(type.scale(), RoundingMode.FLOOR);
+            case TIME_OF_DAY -> values -> TimeValues.truncateToType((Long) values[0], type);
             case DATE_TRUNC -> values -> TimeValues.truncateToUnit((String) values[0], (Long) values[1]);
             case FROM_UTC_TIMESTAMP -> values -> TimeValues.convertToZone((Long) values[0], (String) values[1]);
             case TO_TIMESTAMP_LTZ ->

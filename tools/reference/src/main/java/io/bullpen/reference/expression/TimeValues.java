@@ -60,6 +60,25 @@ public final class TimeValues {
         }
     }
 
+    /** Parses {@code HH:mm[:ss[.fraction]]} to the nanoseconds since midnight. Returns null if it is malformed. */
+    public static @Nullable Long parseTime(String text) {
+        return text.matches("[0-9:.]+") ? parseTimestamp("1970-01-01T" + text) : null;
+    }
+
+    /** Is {@link #formatTimestamp(long, int)} for a value of {@code type}. A TIME has no date. */
+    public static String formatTimestamp(long nanos, SqlType type) {
+        return type.isTime()
+                ? formatTimestamp(nanos, type.getFractionDigits()).replaceFirst(".*T", "")
+                : formatTimestamp(nanos, type.precision());
+    }
+
+    /** Rounds down to a value of {@code type}, or returns an overflow error. A TIME keeps only the time of day. */
+    public static Object truncateToType(long nanos, SqlType type) {
+        return type.isTime()
+                ? truncateToPrecision(toDateTime(nanos).toLocalTime().toNanoOfDay(), type.getFractionDigits())
+                : truncateToPrecision(nanos, type.precision());
+    }
+
     /** Returns ISO-8601 text without a zone, with exactly {@code precision} fractional digits. A DATE has no time. */
     public static String formatTimestamp(long nanos, int precision) {
         return toDateTime(nanos)

@@ -28,7 +28,7 @@ final class ValueCasts {
         };
         return switch (target.kind()) {
             case BOOLEAN -> number.signum() != 0;
-            case TIMESTAMP -> TimeValues.truncateToPrecision((Long) value, target.precision());
+            case TIMESTAMP -> TimeValues.truncateToType((Long) value, target);
             default -> ExactNumbers.fitToType(number, target);
         };
     }
@@ -37,8 +37,7 @@ final class ValueCasts {
         return switch (type.kind()) {
             case BOOLEAN -> (Boolean) value ? "TRUE" : "FALSE";
             case DECIMAL -> ((BigDecimal) value).toPlainString();
-            case TIMESTAMP ->
-                TimeValues.formatTimestamp((Long) value, type.precision()).replace('T', ' ');
+            case TIMESTAMP -> TimeValues.formatTimestamp((Long) value, type).replace('T', ' ');
             default -> value.toString();
         };
     }
@@ -52,10 +51,8 @@ final class ValueCasts {
                     default -> EvaluationError.INVALID_CAST;
                 };
             case TIMESTAMP -> {
-                Long nanos = TimeValues.parseTimestamp(text);
-                yield nanos == null
-                        ? EvaluationError.INVALID_CAST
-                        : TimeValues.truncateToPrecision(nanos, type.precision());
+                Long nanos = type.isTime() ? TimeValues.parseTime(text) : TimeValues.parseTimestamp(text);
+                yield nanos == null ? EvaluationError.INVALID_CAST : TimeValues.truncateToType(nanos, type);
             }
             default ->
                 NUMBER.matcher(text).matches()

@@ -16,6 +16,8 @@ import java.util.Map;
 public final class DownstreamQueries {
     private final Map<String, List<StandingQuery>> queriesByNodeId = new HashMap<>();
 
+    /** Has a query once for each path from a node to its output, except through the auxiliary input of a union. */
+    private final Map<String, List<StandingQuery>> reportedQueriesByNodeId = new HashMap<>();
     /** The error output of each query, for each collector. */
     private final Map<OutputCollector, Map<Integer, ErrorOutput>> errorOutputs = new HashMap<>();
 
@@ -41,9 +43,16 @@ public final class DownstreamQueries {
 
     private void collectQueries(PhysicalNode node) {
         List<StandingQuery> queries = getQueries(node.id());
+        List<StandingQuery> reported = getReportedQueries(node.id());
         if (node.operator() instanceof PhysicalOperator.Output output) {
             queries.add(output.query());
+            reported.add(output.query());
         }
+        int auxiliaryCount =
+                node.operator() instanceof PhysicalOperator.Union union && union.hasAuxiliaryInput() ? 1 : 0;
+        node.inputIds().stream()
+                .limit(node.inputIds().size() - auxiliaryCount)
+                .forEach(inputId -> getReportedQueries(inputId).addAll(reported));
         node.inputIds().forEach(inputId -> getQueries(inputId).addAll(queries));
     }
 
@@ -51,9 +60,13 @@ public final class DownstreamQueries {
         return queriesByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>());
     }
 
+    private List<StandingQuery> getReportedQueries(String nodeId) {
+        return reportedQueriesByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>());
+    }
+
     private List<ErrorOutput> listErrorOutputs(PhysicalNode node, OutputCollector outputs) {
         Map<Integer, ErrorOutput> outputsByQuery = errorOutputs.computeIfAbsent(outputs, _ -> new HashMap<>());
-        return getQueries(node.id()).stream()
+        return getReportedQueries(node.id()).stream()
                 .map(query -> outputsByQuery.computeIfAbsent(
                         query.id(),
                         id -> new ErrorOutput(query, new OutputBuffers(id, StandingQuery.ERROR_OUTPUT, 1, outputs))))

@@ -85,7 +85,7 @@ final class ResultRouter {
             case VARCHAR -> key;
             case BOOLEAN -> createTextCall(ScalarFunction.LOWER, text);
             case TIMESTAMP ->
-                key.type().isDate()
+                !key.type().isTimestamp()
                         ? text
                         : createTextCall(
                                 ScalarFunction.CONCAT,
