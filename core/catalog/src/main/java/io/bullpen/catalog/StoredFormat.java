@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A blob has the same layout. Its payload begins with its key, so that a file under another name is refused too.
  *
- * <p>A release writes the latest version of each format and reads all earlier ones. See docs/upgrading.md.
+ * <p>A release writes the latest version of each format and reads all earlier ones. See docs/testing.md.
  */
 public enum StoredFormat {
     CATALOG(4),

@@ -7,7 +7,7 @@ import java.lang.annotation.Target;
 
 /**
  * The name of a record component, an enum constant or a subtype of a sealed interface in stored data and in plan node
- * IDs. It never changes once it is released, so the Java name can. See docs/upgrading.md.
+ * IDs. It never changes once it is released, so the Java name can. See docs/testing.md.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target({ElementType.TYPE, ElementType.RECORD_COMPONENT, ElementType.FIELD, ElementType.PARAMETER})

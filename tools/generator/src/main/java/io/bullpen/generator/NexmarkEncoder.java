@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Encodes the persons, auctions or bids of the Nexmark benchmark, without a key. docs/nexmark.md has the distributions. */
+/** Encodes the persons, auctions or bids of the Nexmark benchmark, without a key. journal/nexmark.md has the distributions. */
 final class NexmarkEncoder extends FeedEncoder {
     private static final long FIRST_ID = 1000;
     private static final long FIRST_CATEGORY = 10;

@@ -145,7 +145,7 @@ public final class StoredInput {
         records.add(new CommittedRecord(records.size(), APPEND_MILLIS, encodeText(key), encodeText(value), Map.of()));
     }
 
-    /** Appends the records of the example in docs/semantics.md, whose table watermark is 1 s. */
+    /** Appends the records of the example in docs/manual/2-time.md, whose table watermark is 1 s. */
     public void appendExample() {
         appendTrade(0, "A", 11, 500);
         appendTrade(0, "A", 10, 300);

@@ -16,7 +16,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
-/** Records the fixtures of {@link UpgradeTest} that the directory {@code arguments[0]} lacks. See docs/upgrading.md. */
+/** Records the fixtures of {@link UpgradeTest} that the directory {@code arguments[0]} lacks. See docs/testing.md. */
 final class ReleaseScenarios {
     private ReleaseScenarios() {}
 

@@ -14,7 +14,7 @@ import org.apache.flink.runtime.jobgraph.JobGraph;
 import org.apache.flink.runtime.jobgraph.JobVertex;
 import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 
-/** Configures Flink for throughput. {@code docs/flink.md} gives the reason for each setting. */
+/** Configures Flink for throughput. {@code journal/flink.md} gives the reason for each setting. */
 final class Tuning {
     private static final int PR_FUTEX_HASH = 78;
     private static final long PR_FUTEX_HASH_SET_SLOTS = 1;
