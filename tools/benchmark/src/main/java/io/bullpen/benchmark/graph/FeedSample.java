@@ -82,10 +82,14 @@ record FeedSample(int taskCount, SampleWindow window, StreamStatistics statistic
                 List.of()));
     }
 
-    private static void decodeMillisecond(MemoryFeed feed, DecodedRows rows) {
-        ByteWriter[] partitions = Stream.generate(ByteWriter::new)
+    static ByteWriter[] createPartitions() {
+        return Stream.generate(ByteWriter::new)
                 .limit(Destination.DEFAULT.partitionCount())
                 .toArray(ByteWriter[]::new);
+    }
+
+    private static void decodeMillisecond(MemoryFeed feed, DecodedRows rows) {
+        ByteWriter[] partitions = createPartitions();
         feed.writeMillisecond(partitions);
         for (int partition = 0; partition < partitions.length; partition++) {
             rows.decodeRecords(partition, partitions[partition].toSlice());

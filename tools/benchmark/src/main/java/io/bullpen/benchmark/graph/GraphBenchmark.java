@@ -22,12 +22,17 @@ import java.lang.management.MemoryMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import io.bullpen.plan.table.StreamTable;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the operator graphs, including the encoding of results. Generating and decoding trades is not timed. */
@@ -65,7 +70,7 @@ public final class GraphBenchmark {
             long seed) {}
 
     private interface StepConsumer {
-        void acceptStep(long endMillis, ByteWriter[] partitions) throws IOException;
+        void acceptStep(long endMillis, List<ByteWriter[]> partitionsByStream) throws IOException;
     }
 
     public GraphBenchmark(Settings settings) {
@@ -79,25 +84,35 @@ public final class GraphBenchmark {
                 settings.queryFile(),
                 _ -> Map.of("format", "avro"),
                 settings.partitioning() == null ? Map.of() : Map.of("partitioning", settings.partitioning()));
-        if (files.streams().size() > 1) {
-            throw new IllegalArgumentException("%s reads %d streams, and bench-graph supports one; use bench"
+        if (exportDirectory != null && files.streams().size() > 1) {
+            throw new IllegalArgumentException("%s reads %d streams, and --export supports one"
                     .formatted(settings.queryFile(), files.streams().size()));
         }
-        StreamModel stream = StreamModel.readModel(files.streams().getFirst(), files.streams(), settings.directory());
         PlannedWorkload tables = PlannedWorkload.loadTables(files);
-        FeedSample sample = FeedSample.sampleFeed(
-                tables.stream(),
-                tables.referenceRows(),
-                createFeed(stream, settings.seed() + 1),
-                settings.taskCount(),
-                (double) settings.rate());
+        List<StreamModel> streams = new ArrayList<>();
+        Map<StreamTable, FeedSample> samples = new LinkedHashMap<>();
+        for (StreamTable table : files.streams()) {
+            StreamModel stream = StreamModel.readModel(table, files.streams(), settings.directory());
+            streams.add(stream);
+            samples.put(
+                    table,
+                    FeedSample.sampleFeed(
+                            table,
+                            tables.referenceRows(),
+                            createFeed(stream, settings.seed() + 1),
+                            settings.taskCount(),
+                            (double) settings.rate() * stream.kind().getEventsPerCycle() / stream.cycleLength()));
+        }
         PlannedWorkload workload = tables.planQueries(
                 files,
                 settings,
-                settings.omitsStatistics()
-                        ? StreamStatistics.createAssumed(sample.statistics().taskCount())
-                        : sample.statistics(),
+                table -> {
+                    StreamStatistics statistics = Objects.requireNonNull(samples.get(table)).statistics();
+                    return settings.omitsStatistics() ? StreamStatistics.createAssumed(statistics.taskCount()) : statistics;
+                },
                 id -> toTimeNanos((long) (id % settings.startTimeCount()) * settings.stepMillis()));
+        FeedSample sample = Collections.max(
+                samples.values(), Comparator.comparingDouble(candidate -> candidate.statistics().eventsPerSecond()));
         PlanChoices revised = sample.reviseChoices(workload.queries(), workload.revisableIds(), settings.workerCount());
         PlanChoices choices = settings.splitsKeys() ? revised : revised.withKeySplits(List.of());
         printPlanSummary(out, workload.buildPlan(Long.MAX_VALUE, choices));
@@ -105,7 +120,7 @@ public final class GraphBenchmark {
             GraphTotals warmUp = new GraphTotals();
             GraphTotals measured = new GraphTotals();
             generateSteps(
-                    stream,
+                    streams,
                     (millis, partitions) -> addStep(
                             workload,
                             tasks,
@@ -114,7 +129,7 @@ public final class GraphBenchmark {
                             millis > TimeUnit.SECONDS.toMillis(settings.warmUpSeconds()) ? measured : warmUp));
             measured.printReport(out, (double) settings.rate() * settings.measuredSeconds());
             if (exportDirectory != null) {
-                exportEvents(stream, workload, Files.createDirectories(exportDirectory));
+                exportEvents(streams, workload, Files.createDirectories(exportDirectory));
                 Files.write(
                         exportDirectory.resolve("row-counts.tsv"),
                         workload.queries().stream()
@@ -168,28 +183,32 @@ public final class GraphBenchmark {
     }
 
     /** Generates the events again, so that writing them does not disturb the measurement. */
-    private void exportEvents(StreamModel stream, PlannedWorkload workload, Path directory) throws IOException {
-        try (var export = new EventExport(workload.stream(), directory.resolve("events.tsv"))) {
-            generateSteps(stream, (_, partitions) -> export.writeStep(partitions));
+    private void exportEvents(List<StreamModel> streams, PlannedWorkload workload, Path directory) throws IOException {
+        try (var export = new EventExport(workload.streams().getFirst(), directory.resolve("events.tsv"))) {
+            generateSteps(streams, (_, partitions) -> export.writeStep(partitions.getFirst()));
         }
     }
 
-    private void generateSteps(StreamModel stream, StepConsumer consumer) throws IOException {
-        MemoryFeed feed = createFeed(stream, settings.seed());
-        ByteWriter[] partitions = Stream.generate(ByteWriter::new)
-                .limit(Destination.DEFAULT.partitionCount())
-                .toArray(ByteWriter[]::new);
+    private void generateSteps(List<StreamModel> streams, StepConsumer consumer) throws IOException {
+        List<MemoryFeed> feeds = new ArrayList<>();
+        List<ByteWriter[]> partitionsByStream = new ArrayList<>();
+        for (StreamModel stream : streams) {
+            feeds.add(createFeed(stream, settings.seed()));
+            partitionsByStream.add(FeedSample.createPartitions());
+        }
         for (long millis = 1; millis <= getDuration().toMillis(); millis++) {
-            feed.writeMillisecond(partitions);
+            for (int index = 0; index < feeds.size(); index++) {
+                feeds.get(index).writeMillisecond(partitionsByStream.get(index));
+            }
             if (millis % settings.stepMillis() == 0) {
-                consumer.acceptStep(millis, partitions);
-                Arrays.stream(partitions).forEach(records -> records.setLength(0));
+                consumer.acceptStep(millis, partitionsByStream);
+                partitionsByStream.stream().flatMap(Arrays::stream).forEach(records -> records.setLength(0));
             }
         }
     }
 
     private void addStep(
-            PlannedWorkload workload, GraphTasks tasks, long endMillis, ByteWriter[] partitions, GraphTotals totals) {
+            PlannedWorkload workload, GraphTasks tasks, long endMillis, List<ByteWriter[]> partitions, GraphTotals totals) {
         long endNanos = toTimeNanos(endMillis);
         boolean checkpoint = endMillis % CHECKPOINT_MILLIS < settings.stepMillis();
         boolean planChange = workload.hasQueryStartingAt(endNanos);

@@ -45,7 +45,9 @@ final class GraphTasks implements AutoCloseable {
 
     private final WorkQueue queue;
     private final List<TaskGraph> graphs = new ArrayList<>();
-    private final List<List<DecodedRows>> sourcesByStep = new ArrayList<>();
+
+    /** By step, shard and stream. */
+    private final List<List<List<DecodedRows>>> sourcesByStep = new ArrayList<>();
     private final List<Step> pendingSteps = new ArrayList<>();
 
     /** The work of all shards since the last {@link #reviseDivisions}. */
@@ -85,19 +87,23 @@ final class GraphTasks implements AutoCloseable {
         return pendingSteps.size();
     }
 
-    /** Decodes the records of each partition for the shard that reads it, and keeps them for {@link #runPendingSteps}. */
-    void addStep(Step step, ByteWriter[] partitions) {
+    /** Decodes the records of each stream and partition for the shard that reads it, and keeps them for {@link #runPendingSteps}. */
+    void addStep(Step step, List<ByteWriter[]> partitionsByStream) {
         if (pendingSteps.size() == sourcesByStep.size()) {
             sourcesByStep.add(IntStream.range(0, graphs.size())
                     .mapToObj(shard -> sourcesByStep.isEmpty()
-                            ? new DecodedRows(workload.stream())
-                            : sourcesByStep.getFirst().get(shard).createSibling())
+                            ? workload.streams().stream().map(DecodedRows::new).toList()
+                            : sourcesByStep.getFirst().get(shard).stream().map(DecodedRows::createSibling).toList())
                     .toList());
         }
-        List<DecodedRows> sources = sourcesByStep.get(pendingSteps.size());
-        for (int partition = 0; partition < partitions.length; partition++) {
-            sources.get(getReaderTask(partition, graphs.size()))
-                    .decodeRecords(partition, partitions[partition].toSlice());
+        List<List<DecodedRows>> sources = sourcesByStep.get(pendingSteps.size());
+        for (int stream = 0; stream < partitionsByStream.size(); stream++) {
+            ByteWriter[] partitions = partitionsByStream.get(stream);
+            for (int partition = 0; partition < partitions.length; partition++) {
+                sources.get(getReaderTask(partition, graphs.size()))
+                        .get(stream)
+                        .decodeRecords(partition, partitions[partition].toSlice());
+            }
         }
         pendingSteps.add(step);
     }
@@ -186,13 +192,13 @@ final class GraphTasks implements AutoCloseable {
     private Function<List<TaskGraph.StageOutput>, List<CompletableFuture<TaskGraph.StageOutput>>> createStarter(
             int stepIndex, int stage) {
         Step step = pendingSteps.get(stepIndex);
-        List<DecodedRows> sources = sourcesByStep.get(stepIndex);
+        List<List<DecodedRows>> sources = sourcesByStep.get(stepIndex);
         Scheduler clock = (stepCount + stepIndex) % StepRunner.STEPS_PER_TIMED_STEP == 0 ? driver : null;
         return sent -> {
             graphs.forEach(graph -> graph.setTimingClock(clock));
             return IntStream.range(0, graphs.size())
                     .mapToObj(shard -> stage == 0
-                            ? graphs.get(shard).startSourceStage(step, () -> List.of(sources.get(shard)))
+                            ? graphs.get(shard).startSourceStage(step, () -> sources.get(shard))
                             : graphs.get(shard)
                                     .startStage(
                                             stage,

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
@@ -40,7 +41,7 @@ import org.apache.commons.csv.CSVParser;
  * @param revisableIds the queries that force no strategy
  */
 record PlannedWorkload(
-        StreamTable stream,
+        List<StreamTable> streams,
         List<StandingQuery> queries,
         Set<Integer> revisableIds,
         Map<String, ReferenceRows> referenceRows) {
@@ -57,14 +58,14 @@ record PlannedWorkload(
                                 Objects.requireNonNull(workload.referenceFiles().get(table.name()))));
             }
         }
-        return new PlannedWorkload(workload.streams().getFirst(), List.of(), Set.of(), referenceRows);
+        return new PlannedWorkload(workload.streams(), List.of(), Set.of(), referenceRows);
     }
 
     /** Plans the queries of {@code workload}. {@code startNanosById} returns the start of the query at an index. */
     PlannedWorkload planQueries(
             Workload workload,
             GraphBenchmark.Settings settings,
-            StreamStatistics statistics,
+            Function<StreamTable, StreamStatistics> statisticsByStream,
             IntToLongFunction startNanosById) {
         List<Table> tables = translateTables(workload);
         List<StandingQuery> planned = new ArrayList<>();
@@ -72,10 +73,11 @@ record PlannedWorkload(
         for (String text : workload.queryStatements()) {
             Statement.CreateQuery create = parseStatement(text, Statement.CreateQuery.class);
             LogicalPlan plan = QueryTranslator.translateQuery(create.query(), tables);
+            StreamStatistics statistics = statisticsByStream.apply(plan.findStream());
             Partitioning partitioning = Planner.choosePartitioning(
                     plan,
                     create.options().strategy(),
-                    new PlanningContext(stream, planned, PlanChoices.NONE, statistics));
+                    new PlanningContext(plan.findStream(), planned, PlanChoices.NONE, statistics));
             int id = planned.size();
             planned.add(new StandingQuery(
                             id,
@@ -91,12 +93,12 @@ record PlannedWorkload(
                 unforcedIds.add(id);
             }
         }
-        return new PlannedWorkload(stream, planned, unforcedIds, referenceRows);
+        return new PlannedWorkload(streams, planned, unforcedIds, referenceRows);
     }
 
     PhysicalPlan buildPlan(long timeNanos, PlanChoices choices) {
         return Planner.buildPlan(
-                stream,
+                streams,
                 queries.stream()
                         .filter(query -> query.startNanos() <= timeNanos)
                         .toList(),
