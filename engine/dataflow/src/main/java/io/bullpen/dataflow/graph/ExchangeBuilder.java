@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import java.util.Objects;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.fragment.FragmentPlan;
 import io.bullpen.exchange.ChannelReader;
@@ -27,6 +28,7 @@ final class ExchangeBuilder {
     private final long memoryBytes;
     private final Map<NodeOutput, ExchangeSender> sendersByInput = new HashMap<>();
     private final Map<Object, Channel> channelsByKey = new LinkedHashMap<>();
+    private final Map<ExchangeOperator, Channel> channelsByExchange = new HashMap<>();
 
     /** The fragments that send, sort and consume the rows of an exchange. */
     record Ends(Fragment sender, Fragment sorter, Fragment receiver) {}
@@ -56,7 +58,13 @@ final class ExchangeBuilder {
                 _ -> createChannel(plan, input, ends));
         channel.queryIds.addAll(queryIds);
         ChannelReader reader = channel.readers.computeIfAbsent(ends.receiver, _ -> addReader(channel, input, ends));
-        return new ExchangeOperator(plan, channel.rows, reader, clusters, downstream);
+        var exchange = new ExchangeOperator(plan, channel.rows, reader, clusters, downstream);
+        channelsByExchange.put(exchange, channel);
+        return exchange;
+    }
+
+    int getChannelIndex(ExchangeOperator exchange) {
+        return Objects.requireNonNull(channelsByExchange.get(exchange)).index;
     }
 
     /** Returns what other shards rely on: the index and the columns of each channel. */

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.runtime.join.JoinOperator;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.edge.Union;
 import io.bullpen.dataflow.graph.fragment.DivisionChooser;
@@ -62,6 +63,10 @@ final class GraphBuilder {
 
     private final Map<String, QueryPath> pathsByNodeId = new HashMap<>();
     private final Map<Integer, QueryPath> pathsByQuery = new HashMap<>();
+
+
+    /** For each node that emits all its rows while a channel receives its frames, the index of that channel. */
+    private final Map<String, Integer> channelsByNodeId = new HashMap<>();
 
     private int channelCount;
 
@@ -254,8 +259,15 @@ final class GraphBuilder {
         fragment.getOutputSharing().addOperator(node, input, operator, output);
         if (operator instanceof StatefulNode stateful && node.operator() instanceof PhysicalOperator.Join join) {
             broadcastSplitKeys(node, join, stateful, input.getStageIndex());
+            orderJoinInputs(node, (JoinOperator) stateful.getInstance(), input.getStageIndex());
         } else {
             extendBoundaryStages(node);
+        }
+        Integer channelIndex = node.operator() instanceof PhysicalOperator.RowWise
+                ? channelsByNodeId.get(node.getOnlyInputId())
+                : null;
+        if (channelIndex != null) {
+            channelsByNodeId.put(node.id(), channelIndex);
         }
     }
 
@@ -289,6 +301,8 @@ final class GraphBuilder {
                     new BoundaryStages(node.id(), exchange, output, receiver.getStages(), location.taskCount());
             boundaryStagesByNodeId.put(node.id(), boundaryStages);
             outputsByNodeId.put(node.id(), boundaryStages.getQueuedRows());
+        } else {
+            channelsByNodeId.put(node.id(), exchanges.getChannelIndex(exchange));
         }
     }
 
@@ -307,6 +321,20 @@ final class GraphBuilder {
         input.getScope()
                 .addConsumer(guard.guardStoppableConsumer(
                         new ResultOutput(result, input, listener, buffers, outputSharing, shared)));
+    }
+
+    /** If the inputs of a join come from two channels of its stage, it gets all rows of the smaller one first. */
+    private void orderJoinInputs(PhysicalNode node, JoinOperator join, int stageIndex) {
+        List<Integer> channelIndexes = node.inputIds().stream()
+                .filter(id -> Objects.requireNonNull(outputsByNodeId.get(id)).getStageIndex() == stageIndex)
+                .map(channelsByNodeId::get)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        if (channelIndexes.size() == 2) {
+            channelIndexes.forEach(getFragment(node.id()).getStages().getStage(stageIndex)::addJoinedChannel);
+            join.declareSuccessiveInputs();
+        }
     }
 
     private void broadcastSplitKeys(

@@ -1,5 +1,8 @@
 package io.bullpen.dataflow.graph;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import io.bullpen.dataflow.graph.state.SectionWriter;
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.runtime.StageChannel;
@@ -31,6 +34,7 @@ final class Stage {
     private final ExchangeGroup exchanges;
     private final Int2ObjectMap<StageChannel> inputsByChannel = new Int2ObjectLinkedOpenHashMap<>();
 
+    private final IntSet joinedChannels = new IntAVLTreeSet();
     private final List<Stage> dependencies = new ArrayList<>();
 
     /** The work that was appended last. Unlike the other fields, it belongs to the thread that drives the graph. */
@@ -89,12 +93,25 @@ final class Stage {
         inputsByChannel.put(channelIndex, channel);
     }
 
+    /** Makes this stage take the frames of those channels that feed joins in ascending order of their sizes. */
+    void addJoinedChannel(int channelIndex) {
+        joinedChannels.add(channelIndex);
+    }
+
     /** Passes each of this stage's channels its frames, if it has any. */
     void receiveFrames(Int2ObjectMap<List<StageChannel.Frame>> framesByChannel) {
+        int[] joinedBySize = joinedChannels.toIntArray();
+        IntArrays.stableSort(
+                joinedBySize,
+                (first, second) -> Long.compare(
+                        countBytes(framesByChannel.get(first)), countBytes(framesByChannel.get(second))));
+        int joinedCount = 0;
         for (Int2ObjectMap.Entry<StageChannel> input : Int2ObjectMaps.fastIterable(inputsByChannel)) {
-            List<StageChannel.Frame> frames = framesByChannel.get(input.getIntKey());
+            boolean isJoined = joinedChannels.contains(input.getIntKey());
+            int channelIndex = isJoined ? joinedBySize[joinedCount++] : input.getIntKey();
+            List<StageChannel.Frame> frames = framesByChannel.get(channelIndex);
             if (frames != null) {
-                input.getValue().receiveFrames(frames);
+                (isJoined ? inputsByChannel.get(channelIndex) : input.getValue()).receiveFrames(frames);
             }
         }
     }
@@ -154,6 +171,10 @@ final class Stage {
             }
         }
         return true;
+    }
+
+    private static long countBytes(@Nullable List<StageChannel.Frame> frames) {
+        return frames == null ? 0 : frames.stream().mapToLong(StageChannel.Frame::getByteCount).sum();
     }
 
     private boolean needsStep(int listenerIndex, Step step) {

@@ -1,5 +1,7 @@
 package io.bullpen.runtime.join;
 
+import java.util.function.Supplier;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SaturatingMath;
@@ -31,10 +33,15 @@ final class JoinInput {
     /** Rows that are needed sooner after their arrival have few newer chunks, which a search can pass. */
     private static final long MIN_TRAILING_NANOS = Duration.ofMillis(500).toNanos();
 
+    /** Gathering more of a batch's rows takes longer than storing the others too. */
+    private static final double MAX_GATHERED_FRACTION = 0.9;
+
     private final String name;
     private final List<Expression> keys;
     private final List<ColumnReference> columns;
     private final BoundColumns boundColumns;
+    private final BufferPool.Borrower borrower;
+    private final List<Supplier<Vector>> selectedColumns;
     private final RowSummaries summaries;
     private final RowFormat format;
     private final int summaryOffset;
@@ -84,6 +91,8 @@ final class JoinInput {
                 .filter(column -> !column.equals(Join.INPUT_INDEX) && !keys.contains(column));
         columns = Stream.concat(Stream.of(PhysicalOperator.TIME), values).toList();
         boundColumns = new BoundColumns(columns, input);
+        borrower = input.getPool().createBorrower();
+        selectedColumns = columns.stream().map(column -> borrower.bindVector(column.type())).toList();
         boolean searched = index == 1 || (!plan.outer() && range.upperNanos() > 0);
         summaries = new RowSummaries(demands, index, searched, this::bindBatchColumn, input.getPool());
         format = RowFormat.of(columns, summaries);
@@ -147,9 +156,27 @@ final class JoinInput {
 
     /** Stores the current batch of the operator's input, which has {@code keyValues}. */
     void appendBatch(Vector[] keyValues, int rowCount) {
-        Structures open = getStructures();
-        open.runs().internKeys(keyValues, rowCount, open.state().getKeys(), keepsNullKeys);
-        appendRuns(boundColumns.readVectors(), keyValues);
+        getLog().appendRows(evaluateBatch(keyValues, rowCount), getStructures().runs(), summaries);
+    }
+
+    /** Is {@link #appendBatch} for the rows that {@code pruner} selects. The step's end expires those before {@code firstRetainedNanos}. */
+    void appendPrunedBatch(Vector[] keyValues, int rowCount, RowPruner pruner, long firstRetainedNanos) {
+        Vector[] values = evaluateBatch(keyValues, rowCount);
+        KeyRuns runs = getStructures().runs();
+        int count = pruner.selectRows(runs, values[0].getWords(), firstRetainedNanos);
+        if (count > rowCount * MAX_GATHERED_FRACTION) {
+            getLog().appendRows(values, runs, summaries);
+        } else if (count > 0) {
+            runs.retainRows(pruner.getRows(), count);
+            summaries.retainRows(pruner.getRows(), count);
+            Vector[] selected = new Vector[values.length];
+            for (int index = 0; index < selected.length; index++) {
+                selected[index] = selectedColumns.get(index).get();
+                selected[index].gather(values[index], pruner.getRows(), count);
+            }
+            getLog().appendRows(selected, runs, summaries);
+            borrower.returnBuffers();
+        }
     }
 
     /** Ends the rows of a step, and makes those visible that its results before {@code endNanos} can need. */
@@ -300,17 +327,22 @@ final class JoinInput {
     private void appendRows(Vector[] values, int[] keyIds, int count) {
         Structures open = getStructures();
         open.runs().groupKeyIds(keyIds, count);
-        appendRuns(
-                values,
-                format.summaryWords() == 0 ? batchKeys : open.state().getKeys().gatherKeys(keyIds, count));
+        summarizeRows(values, format.summaryWords() == 0 ? batchKeys : open.state().getKeys().gatherKeys(keyIds, count));
+        getLog().appendRows(values, open.runs(), summaries);
     }
 
-    private void appendRuns(Vector[] values, Vector[] keyValues) {
-        KeyRuns runs = getStructures().runs();
+    /** Finds the runs and the summaries of the current batch, and returns its stored columns. */
+    private Vector[] evaluateBatch(Vector[] keyValues, int rowCount) {
+        Structures open = getStructures();
+        open.runs().internKeys(keyValues, rowCount, open.state().getKeys(), keepsNullKeys);
+        summarizeRows(boundColumns.readVectors(), keyValues);
+        return batchColumns;
+    }
+
+    private void summarizeRows(Vector[] values, Vector[] keyValues) {
         batchColumns = values;
         batchKeys = keyValues;
-        summaries.evaluateBatch(runs.getRowCount());
-        getLog().appendRows(values, runs, summaries);
+        summaries.evaluateBatch(getStructures().runs().getRowCount());
     }
 
     private ColumnReader bindBatchColumn(Expression column) {

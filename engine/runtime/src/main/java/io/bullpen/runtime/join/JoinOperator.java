@@ -1,5 +1,6 @@
 package io.bullpen.runtime.join;
 
+import java.time.Duration;
 import static io.bullpen.data.SaturatingMath.addSaturated;
 
 import io.bullpen.data.ByteReader;
@@ -37,6 +38,9 @@ public final class JoinOperator implements KeyedOperator {
     private static final int PREFETCHED_KEY_COUNT = 64;
     private static final int MAX_PAGE_BYTES = 1 << 16;
 
+    /** A longer interval retains nearly all rows of a step, and has many partners to search for each batch. */
+    private static final long MAX_PRUNED_RETENTION_NANOS = Duration.ofSeconds(2).toNanos();
+
     private final Join plan;
     private final JoinRange range;
     private final ColumnReader inputIndexes;
@@ -62,6 +66,17 @@ public final class JoinOperator implements KeyedOperator {
     /** The time before which all results have been emitted. */
     private long finishedNanos = Long.MIN_VALUE;
 
+    /** By input index. An element is null unless that input is pruned when it follows the other. */
+    private final @Nullable RowPruner[] pruners = new RowPruner[2];
+
+    private long stepEndNanos;
+
+    /** The input of the step's last batch, or null before the first. */
+    private @Nullable JoinInput currentInput;
+
+    /** The input that has all rows of the step, and has been told so. */
+    private @Nullable JoinInput completeInput;
+
     public JoinOperator(Join plan, InputBinder input, BatchConsumer downstream) {
         this.plan = plan;
         range = plan.range();
@@ -72,6 +87,14 @@ public final class JoinOperator implements KeyedOperator {
         right = new JoinInput(plan, 1, demands, input);
         output = new JoinOutput(plan, () -> getState().getKeys(), left, right, input.getPool(), downstream);
         joiner = new KeyJoiner(plan, demands, left, right, output);
+    }
+
+    /** Declares that in each step all batches of one input precede those of the other. The join then stores fewer rows of the later one. */
+    public void declareSuccessiveInputs() {
+        if (range.asOf() || range.getRetentionNanos() <= MAX_PRUNED_RETENTION_NANOS) {
+            pruners[0] = plan.outer() ? null : new RowPruner(range, 0, left, right);
+            pruners[1] = new RowPruner(range, 1, right, left);
+        }
     }
 
     @Override
@@ -111,7 +134,7 @@ public final class JoinOperator implements KeyedOperator {
     @Override
     public void markLiveKeys(BitSet keyIds) {
         left.markLiveKeys(keyIds, Long.MIN_VALUE);
-        right.markLiveKeys(keyIds, findFirstRightNanos());
+        right.markLiveKeys(keyIds, findFirstRightNanos(finishedNanos));
     }
 
     @Override
@@ -129,18 +152,43 @@ public final class JoinOperator implements KeyedOperator {
         return left.getHeapBytes()
                 + right.getHeapBytes()
                 + joiner.getHeapBytes()
+ + (pruners[0] == null ? 0 : pruners[0].getHeapBytes()) + (pruners[1] == null ? 0 : pruners[1].getHeapBytes())
                 + (long) dueKeyIds.elements().length * Integer.BYTES;
     }
 
     @Override
     public void beginStep(Step step) {
         finishedNanos = step.start().timeNanos();
+        stepEndNanos = step.end().timeNanos();
+        currentInput = null;
+        completeInput = null;
     }
 
     @Override
     public void acceptBatch(int rowCount) {
-        if (rowCount > 0) {
-            (inputIndexes.read().getWords()[0] == 0 ? left : right).appendBatch(keyColumns.readVectors(), rowCount);
+        if (rowCount == 0) {
+            return;
+        }
+        int inputIndex = (int) inputIndexes.read().getWords()[0];
+        JoinInput input = inputIndex == 0 ? left : right;
+        if (input == completeInput) {
+            throw new IllegalStateException(
+                    "input %d of a join has continued after the other input began".formatted(inputIndex));
+        }
+        RowPruner pruner = pruners[inputIndex];
+        if (pruner != null && currentInput != null && currentInput != input) {
+            completeInput = currentInput;
+            completeInput.finishRows(stepEndNanos);
+        }
+        currentInput = input;
+        long firstRetainedNanos = findFirstRetainedNanos(input, stepEndNanos);
+        if (pruner != null
+                && completeInput != null
+                && firstRetainedNanos > finishedNanos
+                && completeInput.getLog().getLiveBytes() <= getMaxMappedBytes()) {
+            input.appendPrunedBatch(keyColumns.readVectors(), rowCount, pruner, firstRetainedNanos);
+        } else {
+            input.appendBatch(keyColumns.readVectors(), rowCount);
         }
     }
 
@@ -155,8 +203,11 @@ public final class JoinOperator implements KeyedOperator {
     public boolean tryFinishStep(Step step) {
         long endNanos = step.end().timeNanos();
         if (nextKeyIndex < 0) {
-            left.finishRows(endNanos);
-            right.finishRows(endNanos);
+            for (JoinInput input : List.of(left, right)) {
+                if (input != completeInput) {
+                    input.finishRows(endNanos);
+                }
+            }
             listDueKeys(endNanos);
             nextKeyIndex = 0;
             nextKeyNanos = finishedNanos;
@@ -166,11 +217,8 @@ public final class JoinOperator implements KeyedOperator {
         if (finished) {
             nextKeyIndex = -1;
             finishedNanos = endNanos;
-            long firstLeftNanos = addSaturated(endNanos, -range.getDelayNanos());
-            left.expireRowsBefore(firstLeftNanos, step.cut());
-            right.expireRowsBefore(
-                    range.asOf() ? addSaturated(firstLeftNanos, range.upperNanos() + 1) : findFirstRightNanos(),
-                    step.cut());
+            left.expireRowsBefore(findFirstRetainedNanos(left, endNanos), step.cut());
+            right.expireRowsBefore(findFirstRetainedNanos(right, endNanos), step.cut());
         }
         return finished;
     }
@@ -220,7 +268,7 @@ public final class JoinOperator implements KeyedOperator {
 
     /** Returns false after enough pairs for one call, or when the pages that it has used should be allowed to leave memory. */
     private boolean tryJoinDueKeys(long endNanos) {
-        long maxMappedBytes = getState().getStore().getPageShareBytes() / 4;
+        long maxMappedBytes = getMaxMappedBytes();
         boolean fitsInMemory = getState().getLiveBytes() <= maxMappedBytes;
         long mappedBytes = 0;
         for (int prefetchedEnd = nextKeyIndex; nextKeyIndex < dueKeyIds.size(); ) {
@@ -244,9 +292,22 @@ public final class JoinOperator implements KeyedOperator {
         return true;
     }
 
-    /** Returns the time before which no right row can match any longer. */
-    private long findFirstRightNanos() {
-        long firstLeftNanos = plan.outer() ? addSaturated(finishedNanos, -range.getDelayNanos()) : finishedNanos;
+    private long getMaxMappedBytes() {
+        return getState().getStore().getPageShareBytes() / 4;
+    }
+
+    /** Returns the time before which the log of {@code input} needs no row, once the results before {@code endNanos} are emitted. */
+    private long findFirstRetainedNanos(JoinInput input, long endNanos) {
+        long firstLeftNanos = addSaturated(endNanos, -range.getDelayNanos());
+        if (input == left) {
+            return firstLeftNanos;
+        }
+        return range.asOf() ? addSaturated(firstLeftNanos, range.upperNanos() + 1) : findFirstRightNanos(endNanos);
+    }
+
+    /** Returns the time before which no right row can match, once the results before {@code endNanos} are emitted. */
+    private long findFirstRightNanos(long endNanos) {
+        long firstLeftNanos = plan.outer() ? addSaturated(endNanos, -range.getDelayNanos()) : endNanos;
         if (range.lowerNanos() == JoinRange.UNBOUNDED || firstLeftNanos == Long.MIN_VALUE) {
             return Long.MIN_VALUE;
         }

@@ -72,6 +72,23 @@ final class KeyRuns {
         starts[count] = rowCount;
     }
 
+    /** Removes all rows but the first {@code rowCount} of the ascending {@code rows}, and the runs that become empty. */
+    void retainRows(int[] rows, int rowCount) {
+        int retainedCount = 0;
+        int index = 0;
+        for (int run = 0; run < count; run++) {
+            int start = index;
+            for (int end = starts[run + 1]; index < rowCount && rows[index] < end; ) {
+                index++;
+            }
+            starts[retainedCount] = start;
+            keyIds[retainedCount] = keyIds[run];
+            retainedCount += (start - index) >>> 31;
+        }
+        count = retainedCount;
+        starts[count] = rowCount;
+    }
+
     private void reserveRows(int rowCount) {
         starts = IntArrays.grow(starts, rowCount + 1, 0);
         keyIds = IntArrays.grow(keyIds, rowCount, 0);

@@ -109,6 +109,11 @@ final class RowSummaries {
         return Memory.getLong(address + (words.length - 1L) * Long.BYTES);
     }
 
+    /** Returns the fingerprint of each row of the evaluated batch. */
+    long[] getBatchFingerprints() {
+        return words[words.length - 1];
+    }
+
     long getHeapBytes() {
         return words.length == 0 ? 0 : (long) words.length * words[0].length * Long.BYTES;
     }
@@ -117,6 +122,15 @@ final class RowSummaries {
     void evaluateBatch(int count) {
         if (words.length > 0) {
             scope.acceptBatch(count);
+        }
+    }
+
+    /** Removes all rows from the evaluated batch but the first {@code count} of the ascending {@code rows}. */
+    void retainRows(int[] rows, int count) {
+        for (long[] summaryWords : words) {
+            for (int i = 0; i < count; i++) {
+                summaryWords[i] = summaryWords[rows[i]];
+            }
         }
     }
 
