@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import java.util.Objects;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.fragment.FragmentPlan;
 import io.bullpen.exchange.ChannelReader;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

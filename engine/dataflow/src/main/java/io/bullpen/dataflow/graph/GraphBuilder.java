@@ -1,6 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import io.bullpen.runtime.join.JoinOperator;
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.dataflow.graph.edge.Union;
 import io.bullpen.dataflow.graph.fragment.DivisionChooser;
@@ -23,6 +22,7 @@ import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.RowErrorListener;
+import io.bullpen.runtime.join.JoinOperator;
 import io.bullpen.state.MemoryAccount;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,7 +63,6 @@ final class GraphBuilder {
 
     private final Map<String, QueryPath> pathsByNodeId = new HashMap<>();
     private final Map<Integer, QueryPath> pathsByQuery = new HashMap<>();
-
 
     /** For each node that emits all its rows while a channel receives its frames, the index of that channel. */
     private final Map<String, Integer> channelsByNodeId = new HashMap<>();
@@ -157,6 +156,10 @@ final class GraphBuilder {
         return Objects.requireNonNull(fragmentsById.get(fragmentPlan.getSorterId(exchange.id())));
     }
 
+    private NodeOutput getOutput(String nodeId) {
+        return Objects.requireNonNull(outputsByNodeId.get(nodeId));
+    }
+
     private NodeOutput getInput(PhysicalNode node) {
         if (node.operator() instanceof PhysicalOperator.Combining combining
                 && node.inputIds().size() > 1) {
@@ -173,7 +176,7 @@ final class GraphBuilder {
         }
         BoundaryStages boundaryStages = boundaryStagesByNodeId.get(node.getOnlyInputId());
         return boundaryStages == null || overInputs.feedsOver(node)
-                ? Objects.requireNonNull(outputsByNodeId.get(node.getOnlyInputId()))
+                ? getOutput(node.getOnlyInputId())
                 : boundaryStages.getFirstStageInput(node);
     }
 
@@ -326,14 +329,16 @@ final class GraphBuilder {
     /** If the inputs of a join come from two channels of its stage, it gets all rows of the smaller one first. */
     private void orderJoinInputs(PhysicalNode node, JoinOperator join, int stageIndex) {
         List<Integer> channelIndexes = node.inputIds().stream()
-                .filter(id -> Objects.requireNonNull(outputsByNodeId.get(id)).getStageIndex() == stageIndex)
+                .filter(id -> getOutput(id).getStageIndex() == stageIndex)
                 .map(channelsByNodeId::get)
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
         if (channelIndexes.size() == 2) {
             channelIndexes.forEach(getFragment(node.id()).getStages().getStage(stageIndex)::addJoinedChannel);
-            join.declareSuccessiveInputs();
+            join.declareSuccessiveInputs(
+                    getOutput(node.inputIds().getFirst()).getScope(),
+                    getOutput(node.inputIds().getLast()).getScope());
         }
     }
 

@@ -1,8 +1,5 @@
 package io.bullpen.dataflow.graph;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import io.bullpen.dataflow.graph.state.SectionWriter;
 import io.bullpen.dataflow.graph.state.StatefulNode;
 import io.bullpen.runtime.StageChannel;
@@ -13,6 +10,9 @@ import io.bullpen.state.StateStore;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,8 +103,8 @@ final class Stage {
         int[] joinedBySize = joinedChannels.toIntArray();
         IntArrays.stableSort(
                 joinedBySize,
-                (first, second) -> Long.compare(
-                        countBytes(framesByChannel.get(first)), countBytes(framesByChannel.get(second))));
+                (first, second) ->
+                        Long.compare(countBytes(framesByChannel.get(first)), countBytes(framesByChannel.get(second))));
         int joinedCount = 0;
         for (Int2ObjectMap.Entry<StageChannel> input : Int2ObjectMaps.fastIterable(inputsByChannel)) {
             boolean isJoined = joinedChannels.contains(input.getIntKey());
@@ -174,7 +174,9 @@ final class Stage {
     }
 
     private static long countBytes(@Nullable List<StageChannel.Frame> frames) {
-        return frames == null ? 0 : frames.stream().mapToLong(StageChannel.Frame::getByteCount).sum();
+        return frames == null
+                ? 0
+                : frames.stream().mapToLong(StageChannel.Frame::getByteCount).sum();
     }
 
     private boolean needsStep(int listenerIndex, Step step) {

@@ -1,7 +1,5 @@
 package io.bullpen.runtime.join;
 
-import java.util.function.Supplier;
-import io.bullpen.runtime.BufferPool;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SaturatingMath;
@@ -12,16 +10,19 @@ import io.bullpen.plan.expression.NamedExpression;
 import io.bullpen.plan.logical.JoinRange;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.Join;
+import io.bullpen.runtime.BatchScope;
 import io.bullpen.runtime.BoundColumns;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.ColumnReader;
-import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.state.KeyMapping;
 import io.bullpen.runtime.state.OperatorState;
+import io.bullpen.runtime.tile.TileRuns;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class JoinInput {
     private final List<ColumnReference> columns;
     private final BoundColumns boundColumns;
     private final BufferPool.Borrower borrower;
+    private final Supplier<int[]> selectedRows;
     private final List<Supplier<Vector>> selectedColumns;
     private final RowSummaries summaries;
     private final RowFormat format;
@@ -55,6 +57,7 @@ final class JoinInput {
     /** How long after its event time a row first takes part in a result. */
     private final long trailingNanos;
 
+    private TileRuns tileRuns;
     private @Nullable Structures structures;
 
     // These two are the batch that the summaries read.
@@ -75,7 +78,7 @@ final class JoinInput {
         }
     }
 
-    JoinInput(Join plan, int index, PairDemands demands, InputBinder input) {
+    JoinInput(Join plan, int index, PairDemands demands, BatchScope input) {
         JoinRange range = plan.range();
         name = Integer.toString(index);
         keys = plan.keys();
@@ -92,7 +95,11 @@ final class JoinInput {
         columns = Stream.concat(Stream.of(PhysicalOperator.TIME), values).toList();
         boundColumns = new BoundColumns(columns, input);
         borrower = input.getPool().createBorrower();
-        selectedColumns = columns.stream().map(column -> borrower.bindVector(column.type())).toList();
+        tileRuns = TileRuns.shareIn(input, keys);
+        selectedRows = borrower.bindIndexArray();
+        selectedColumns = columns.stream()
+                .map(column -> borrower.bindVector(column.type()))
+                .toList();
         boolean searched = index == 1 || (!plan.outer() && range.upperNanos() > 0);
         summaries = new RowSummaries(demands, index, searched, this::bindBatchColumn, input.getPool());
         format = RowFormat.of(columns, summaries);
@@ -154,29 +161,36 @@ final class JoinInput {
         target.writeLong(getLog().getSegments().getReachedNanos());
     }
 
-    /** Stores the current batch of the operator's input, which has {@code keyValues}. */
-    void appendBatch(Vector[] keyValues, int rowCount) {
-        getLog().appendRows(evaluateBatch(keyValues, rowCount), getStructures().runs(), summaries);
+    /** Makes this input use the runs of {@code scope}, which has the same batches and {@code scopeKeys}, and may have other joins. */
+    void shareRuns(BatchScope scope, List<Expression> scopeKeys) {
+        tileRuns = TileRuns.shareIn(scope, scopeKeys);
     }
 
-    /** Is {@link #appendBatch} for the rows that {@code pruner} selects. The step's end expires those before {@code firstRetainedNanos}. */
-    void appendPrunedBatch(Vector[] keyValues, int rowCount, RowPruner pruner, long firstRetainedNanos) {
-        Vector[] values = evaluateBatch(keyValues, rowCount);
+    /** Stores the current batch of the operator's input, which has {@code keyValues}. */
+    void appendBatch(Vector[] keyValues) {
+        getLog().appendRows(evaluateBatch(keyValues), getStructures().runs(), summaries);
+    }
+
+    /** Is {@link #appendBatch} for the rows that {@code pruner} selects. */
+    void appendPrunedBatch(Vector[] keyValues, RowPruner pruner) {
+        Vector[] values = evaluateBatch(keyValues);
         KeyRuns runs = getStructures().runs();
-        int count = pruner.selectRows(runs, values[0].getWords(), firstRetainedNanos);
+        int rowCount = runs.getRowCount();
+        int[] rows = selectedRows.get();
+        int count = pruner.selectRows(runs, values[0].getWords(), rows);
         if (count > rowCount * MAX_GATHERED_FRACTION) {
             getLog().appendRows(values, runs, summaries);
         } else if (count > 0) {
-            runs.retainRows(pruner.getRows(), count);
-            summaries.retainRows(pruner.getRows(), count);
+            runs.retainRows(rows, count);
+            summaries.retainRows(rows, count);
             Vector[] selected = new Vector[values.length];
             for (int index = 0; index < selected.length; index++) {
                 selected[index] = selectedColumns.get(index).get();
-                selected[index].gather(values[index], pruner.getRows(), count);
+                selected[index].gather(values[index], rows, count);
             }
             getLog().appendRows(selected, runs, summaries);
-            borrower.returnBuffers();
         }
+        borrower.returnBuffers();
     }
 
     /** Ends the rows of a step, and makes those visible that its results before {@code endNanos} can need. */
@@ -327,14 +341,15 @@ final class JoinInput {
     private void appendRows(Vector[] values, int[] keyIds, int count) {
         Structures open = getStructures();
         open.runs().groupKeyIds(keyIds, count);
-        summarizeRows(values, format.summaryWords() == 0 ? batchKeys : open.state().getKeys().gatherKeys(keyIds, count));
+        summarizeRows(
+                values,
+                format.summaryWords() == 0 ? batchKeys : open.state().getKeys().gatherKeys(keyIds, count));
         getLog().appendRows(values, open.runs(), summaries);
     }
 
     /** Finds the runs and the summaries of the current batch, and returns its stored columns. */
-    private Vector[] evaluateBatch(Vector[] keyValues, int rowCount) {
-        Structures open = getStructures();
-        open.runs().internKeys(keyValues, rowCount, open.state().getKeys(), keepsNullKeys);
+    private Vector[] evaluateBatch(Vector[] keyValues) {
+        getStructures().runs().internKeys(tileRuns, keepsNullKeys);
         summarizeRows(boundColumns.readVectors(), keyValues);
         return batchColumns;
     }

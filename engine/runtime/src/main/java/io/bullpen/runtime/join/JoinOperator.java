@@ -1,6 +1,5 @@
 package io.bullpen.runtime.join;
 
-import java.time.Duration;
 import static io.bullpen.data.SaturatingMath.addSaturated;
 
 import io.bullpen.data.ByteReader;
@@ -10,9 +9,9 @@ import io.bullpen.plan.expression.ColumnReference;
 import io.bullpen.plan.logical.JoinRange;
 import io.bullpen.plan.physical.PhysicalOperator.Join;
 import io.bullpen.runtime.BatchConsumer;
+import io.bullpen.runtime.BatchScope;
 import io.bullpen.runtime.BoundColumns;
 import io.bullpen.runtime.ColumnReader;
-import io.bullpen.runtime.InputBinder;
 import io.bullpen.runtime.KeyFilter;
 import io.bullpen.runtime.KeyedOperator;
 import io.bullpen.runtime.Step;
@@ -20,6 +19,7 @@ import io.bullpen.runtime.join.legacy.JoinSnapshot;
 import io.bullpen.runtime.state.KeyMapping;
 import io.bullpen.runtime.state.OperatorState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -74,10 +74,10 @@ public final class JoinOperator implements KeyedOperator {
     /** The input of the step's last batch, or null before the first. */
     private @Nullable JoinInput currentInput;
 
-    /** The input that has all rows of the step, and has been told so. */
+    /** The input whose rows of the step have been finished, so that the other is pruned. */
     private @Nullable JoinInput completeInput;
 
-    public JoinOperator(Join plan, InputBinder input, BatchConsumer downstream) {
+    public JoinOperator(Join plan, BatchScope input, BatchConsumer downstream) {
         this.plan = plan;
         range = plan.range();
         inputIndexes = input.bind(Join.INPUT_INDEX);
@@ -89,11 +89,19 @@ public final class JoinOperator implements KeyedOperator {
         joiner = new KeyJoiner(plan, demands, left, right, output);
     }
 
-    /** Declares that in each step all batches of one input precede those of the other. The join then stores fewer rows of the later one. */
-    public void declareSuccessiveInputs() {
-        if (range.asOf() || range.getRetentionNanos() <= MAX_PRUNED_RETENTION_NANOS) {
-            pruners[0] = plan.outer() ? null : new RowPruner(range, 0, left, right);
-            pruners[1] = new RowPruner(range, 1, right, left);
+    /**
+     * Declares that in each step all batches of one input precede those of the other. The join then stores fewer rows of the later one.
+     * The scopes have the batches of the inputs, under their own column names.
+     */
+    public void declareSuccessiveInputs(BatchScope leftScope, BatchScope rightScope) {
+        left.shareRuns(leftScope, plan.listInputKeys(0));
+        right.shareRuns(rightScope, plan.listInputKeys(1));
+        if (range.asOf()) {
+            pruners[1] = new AsOfPruner(left, range.upperNanos());
+        } else if (range.getRetentionNanos() <= MAX_PRUNED_RETENTION_NANOS) {
+            pruners[0] =
+                    plan.outer() ? null : new IntervalPruner(left, right, -range.upperNanos(), -range.lowerNanos());
+            pruners[1] = new IntervalPruner(right, left, range.lowerNanos(), range.upperNanos());
         }
     }
 
@@ -152,7 +160,8 @@ public final class JoinOperator implements KeyedOperator {
         return left.getHeapBytes()
                 + right.getHeapBytes()
                 + joiner.getHeapBytes()
- + (pruners[0] == null ? 0 : pruners[0].getHeapBytes()) + (pruners[1] == null ? 0 : pruners[1].getHeapBytes())
+                + (pruners[0] == null ? 0 : pruners[0].getHeapBytes())
+                + (pruners[1] == null ? 0 : pruners[1].getHeapBytes())
                 + (long) dueKeyIds.elements().length * Integer.BYTES;
     }
 
@@ -177,18 +186,13 @@ public final class JoinOperator implements KeyedOperator {
         }
         RowPruner pruner = pruners[inputIndex];
         if (pruner != null && currentInput != null && currentInput != input) {
-            completeInput = currentInput;
-            completeInput.finishRows(stepEndNanos);
+            beginPruning(pruner, input, currentInput);
         }
         currentInput = input;
-        long firstRetainedNanos = findFirstRetainedNanos(input, stepEndNanos);
-        if (pruner != null
-                && completeInput != null
-                && firstRetainedNanos > finishedNanos
-                && completeInput.getLog().getLiveBytes() <= getMaxMappedBytes()) {
-            input.appendPrunedBatch(keyColumns.readVectors(), rowCount, pruner, firstRetainedNanos);
+        if (pruner != null && completeInput != null) {
+            input.appendPrunedBatch(keyColumns.readVectors(), pruner);
         } else {
-            input.appendBatch(keyColumns.readVectors(), rowCount);
+            input.appendBatch(keyColumns.readVectors());
         }
     }
 
@@ -221,6 +225,16 @@ public final class JoinOperator implements KeyedOperator {
             right.expireRowsBefore(findFirstRetainedNanos(right, endNanos), step.cut());
         }
         return finished;
+    }
+
+    /** Sets {@link #completeInput}, unless no row of {@code input} expires with the step, or {@code partners} may not fit in memory. */
+    private void beginPruning(RowPruner pruner, JoinInput input, JoinInput partners) {
+        long firstRetainedNanos = findFirstRetainedNanos(input, stepEndNanos);
+        if (firstRetainedNanos > finishedNanos && partners.getLog().getLiveBytes() <= getMaxMappedBytes()) {
+            completeInput = partners;
+            partners.finishRows(stepEndNanos);
+            pruner.beginRows(finishedNanos, firstRetainedNanos);
+        }
     }
 
     private void listDueKeys(long endNanos) {

@@ -2,18 +2,21 @@ package io.bullpen.runtime.join;
 
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.state.KeyTable;
+import io.bullpen.runtime.tile.TileRuns;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The runs of adjacent rows with one key in a batch, and their key IDs. Only the first row of each run is looked up. */
+/** The runs of adjacent rows with one key in a batch, and their key IDs. */
 final class KeyRuns {
-    private final Vector[] firstKeys;
+    private final KeyTable table;
+    private @Nullable TileRuns source;
     private int[] starts = {};
     private int[] keyIds = {};
     private int count;
 
     KeyRuns(KeyTable table) {
-        firstKeys = table.getTypes().stream().map(Vector::new).toArray(Vector[]::new);
+        this.table = table;
     }
 
     int getCount() {
@@ -33,26 +36,19 @@ final class KeyRuns {
         return keyIds;
     }
 
-    /** Finds the runs of {@code keys}, and adds them to {@code table}. Unless {@code keepsNulls}, one with a NULL gets no key. */
-    void internKeys(Vector[] keys, int rowCount, KeyTable table, boolean keepsNulls) {
-        reserveRows(rowCount);
-        // Until the runs are known, an element of keyIds is not 0 if its row begins one.
-        Arrays.fill(keyIds, 0, rowCount, 0);
-        for (Vector key : keys) {
-            markChanges(key, rowCount, keyIds);
-        }
-        count = 1;
-        for (int row = 1; row < rowCount; row++) {
-            starts[count] = row;
-            count += -keyIds[row] >>> 31;
-        }
-        starts[count] = rowCount;
+    /** Returns the key ID of each row of {@link #internKeys}, which is not {@link RowLog#NO_KEY} even for a NULL. */
+    int[] readRowKeyIds() {
+        return Objects.requireNonNull(source).readRowKeyIds(table);
+    }
 
-        for (int index = 0; index < keys.length; index++) {
-            firstKeys[index].gather(keys[index], starts, count);
-        }
-        table.internKeys(firstKeys, count, keyIds);
-        for (Vector key : firstKeys) {
+    /** Copies the runs of the current batch, and adds their keys to the table. Unless {@code keepsNulls}, one with a NULL gets no key. */
+    void internKeys(TileRuns runs, boolean keepsNulls) {
+        source = runs;
+        count = runs.readRunCount();
+        reserveRuns(count);
+        System.arraycopy(runs.readStarts(), 0, starts, 0, count + 1);
+        System.arraycopy(runs.readRunKeyIds(table), 0, keyIds, 0, count);
+        for (Vector key : runs.readRunKeys()) {
             for (int run = 0; !keepsNulls && key.hasMarks() && run < count; run++) {
                 keyIds[run] = key.getMark(run) == Vector.PRESENT ? keyIds[run] : RowLog.NO_KEY;
             }
@@ -61,7 +57,7 @@ final class KeyRuns {
 
     /** Finds the runs of rows whose keys are known. */
     void groupKeyIds(int[] rowKeyIds, int rowCount) {
-        reserveRows(rowCount);
+        reserveRuns(rowCount);
         count = 0;
         for (int row = 0; row < rowCount; row++) {
             if (row == 0 || rowKeyIds[row] != rowKeyIds[row - 1]) {
@@ -89,23 +85,9 @@ final class KeyRuns {
         starts[count] = rowCount;
     }
 
-    private void reserveRows(int rowCount) {
-        starts = IntArrays.grow(starts, rowCount + 1, 0);
-        keyIds = IntArrays.grow(keyIds, rowCount, 0);
+    private void reserveRuns(int runCount) {
+        starts = IntArrays.grow(starts, runCount + 1, 0);
+        keyIds = IntArrays.grow(keyIds, runCount, 0);
         starts[0] = 0;
-    }
-
-    /** The word of a marked row is unspecified, so such rows may form several runs. */
-    private static void markChanges(Vector key, int rowCount, int[] changes) {
-        long[] words = key.getWords();
-        for (int row = 1; row < rowCount; row++) {
-            long difference = words[row] ^ words[row - 1];
-            changes[row] |= (int) ((difference | -difference) >>> 63);
-        }
-        for (int row = 1; !key.isPlain() && row < rowCount; row++) {
-            boolean differs =
-                    key.getMark(row) != key.getMark(row - 1) || key.getHighWord(row) != key.getHighWord(row - 1);
-            changes[row] |= differs ? 1 : 0;
-        }
     }
 }

@@ -117,7 +117,9 @@ final class RowLog {
 
     /** Returns the position of the key's newest reached chunk, which may have expired. */
     long getHead(int keyId) {
-        return keyId != NO_KEY && keyId < heads.getCapacity() ? Memory.getLong(heads.readRecord(keyId) + (trails ? Long.BYTES : 0)) : 0;
+        return keyId != NO_KEY && keyId < heads.getCapacity()
+                ? Memory.getLong(heads.readRecord(keyId) + (trails ? Long.BYTES : 0))
+                : 0;
     }
 
     /** Returns the address of the chunk at {@code position}, or 0 if that has expired. */

@@ -12,6 +12,7 @@ import io.bullpen.generator.options.SymbolMix;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.StreamTable;
 import io.bullpen.planner.Planner;
 import io.bullpen.planner.cost.StreamStatistics;
 import io.bullpen.runtime.Step;
@@ -27,11 +28,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.Objects;
-import io.bullpen.plan.table.StreamTable;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -107,12 +107,16 @@ public final class GraphBenchmark {
                 files,
                 settings,
                 table -> {
-                    StreamStatistics statistics = Objects.requireNonNull(samples.get(table)).statistics();
-                    return settings.omitsStatistics() ? StreamStatistics.createAssumed(statistics.taskCount()) : statistics;
+                    StreamStatistics statistics =
+                            Objects.requireNonNull(samples.get(table)).statistics();
+                    return settings.omitsStatistics()
+                            ? StreamStatistics.createAssumed(statistics.taskCount())
+                            : statistics;
                 },
                 id -> toTimeNanos((long) (id % settings.startTimeCount()) * settings.stepMillis()));
         FeedSample sample = Collections.max(
-                samples.values(), Comparator.comparingDouble(candidate -> candidate.statistics().eventsPerSecond()));
+                samples.values(),
+                Comparator.comparingDouble(candidate -> candidate.statistics().eventsPerSecond()));
         PlanChoices revised = sample.reviseChoices(workload.queries(), workload.revisableIds(), settings.workerCount());
         PlanChoices choices = settings.splitsKeys() ? revised : revised.withKeySplits(List.of());
         printPlanSummary(out, workload.buildPlan(Long.MAX_VALUE, choices));
@@ -208,7 +212,11 @@ public final class GraphBenchmark {
     }
 
     private void addStep(
-            PlannedWorkload workload, GraphTasks tasks, long endMillis, List<ByteWriter[]> partitions, GraphTotals totals) {
+            PlannedWorkload workload,
+            GraphTasks tasks,
+            long endMillis,
+            List<ByteWriter[]> partitions,
+            GraphTotals totals) {
         long endNanos = toTimeNanos(endMillis);
         boolean checkpoint = endMillis % CHECKPOINT_MILLIS < settings.stepMillis();
         boolean planChange = workload.hasQueryStartingAt(endNanos);

@@ -48,6 +48,7 @@ final class GraphTasks implements AutoCloseable {
 
     /** By step, shard and stream. */
     private final List<List<List<DecodedRows>>> sourcesByStep = new ArrayList<>();
+
     private final List<Step> pendingSteps = new ArrayList<>();
 
     /** The work of all shards since the last {@link #reviseDivisions}. */
@@ -93,7 +94,9 @@ final class GraphTasks implements AutoCloseable {
             sourcesByStep.add(IntStream.range(0, graphs.size())
                     .mapToObj(shard -> sourcesByStep.isEmpty()
                             ? workload.streams().stream().map(DecodedRows::new).toList()
-                            : sourcesByStep.getFirst().get(shard).stream().map(DecodedRows::createSibling).toList())
+                            : sourcesByStep.getFirst().get(shard).stream()
+                                    .map(DecodedRows::createSibling)
+                                    .toList())
                     .toList());
         }
         List<List<DecodedRows>> sources = sourcesByStep.get(pendingSteps.size());

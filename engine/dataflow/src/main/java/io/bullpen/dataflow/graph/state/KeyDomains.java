@@ -2,6 +2,7 @@ package io.bullpen.dataflow.graph.state;
 
 import io.bullpen.dataflow.graph.edge.NodeOutput;
 import io.bullpen.plan.expression.Expression;
+import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.state.StoredKeys;
 import java.util.HashMap;
@@ -16,12 +17,19 @@ final class KeyDomains {
     private final Map<StoredKeys, Map<KeyDomain, StoredKeys>> assignedKeys = new HashMap<>();
 
     /** {@code pool} stands for a fragment, whose operators run on one thread at a time. */
-    private record DomainId(BufferPool pool, int stageIndex, List<Expression> keys) {}
+    private record DomainId(BufferPool pool, int stageIndex, List<Expression> keys, boolean isJoin) {}
 
-    /** Returns the domain of the nodes with {@code keys} that never run at the same time as a consumer of {@code input}. */
-    KeyDomain getDomain(NodeOutput input, List<Expression> keys) {
+    /**
+     * Returns the domain of the nodes with the keys of {@code plan} that never run at the same time as a consumer of {@code input}. Joins
+     * have an array over all keys, so they share a table only with each other, by the keys of their left inputs.
+     */
+    KeyDomain getDomain(NodeOutput input, PhysicalOperator.Stateful plan) {
+        List<Expression> keys = plan instanceof PhysicalOperator.Join join
+                ? join.listInputKeys(0)
+                : KeyedPlan.of(plan).keys();
         return domains.computeIfAbsent(
-                new DomainId(input.getScope().getPool(), input.getStageIndex(), keys),
+                new DomainId(
+                        input.getScope().getPool(), input.getStageIndex(), keys, plan instanceof PhysicalOperator.Join),
                 _ -> new KeyDomain(keys.stream().map(Expression::type).toList()));
     }
 

@@ -72,7 +72,7 @@ public final class StatefulNode implements Operator {
         operator = factory.get();
         store = memory.getPages().getStateStore();
         keyedPlan = KeyedPlan.of(plan);
-        domain = memory.getKeyDomains().getDomain(input, keyedPlan.keys());
+        domain = memory.getKeyDomains().getDomain(input, plan);
         isNew = predecessor == null || predecessor.isNew;
         memory.addNode();
     }
