@@ -364,7 +364,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | K44b | Previews, `'latest'` and queries without an archive accept a late record after an expiry | fixed | `ExpiryDuringCreationTest.startsANewDataflowAtLatestAboveExpiredRecords`, `previewsNoRecordThatIsLateBecauseOfAnExpiredOne`, `excludesARecordThatIsLateBecauseOfAnUnarchivedOne` | [K44b-late-record-after-expiry-elsewhere](bugs/K44b-late-record-after-expiry-elsewhere.md) |
 | K45 | Several tests accept more than they once did | partly fixed | `GrowthTest`, `TableOptionsTest`, `StatusTest`, `KeySplitChooserTest`, `QueryIsolationTest`, `BenchCommandTest`, `DocumentedExamplesTest`; expected failure in `QuotaTest` | [K45-tests-accept-more](bugs/K45-tests-accept-more.md) |
 | K46 | The fault test on real processes omits defaults, standbys and long runs | partly fixed | the second `scripts/fault-test` in `scripts/test` | [K46-fault-test-coverage](bugs/K46-fault-test-coverage.md) |
-| K47 | The documents contradict each other, or promise less than the brief | fixed | none for the wording; `ReadStatementsTest.previewsWithoutARecordThatAnAdvanceMakesLate` decides one case | [K47-documents-disagree](bugs/K47-documents-disagree.md) |
+| K47 | The documents contradict each other, or promise less than the requirements | fixed | none for the wording; `ReadStatementsTest.previewsWithoutARecordThatAnAdvanceMakesLate` decides one case | [K47-documents-disagree](bugs/K47-documents-disagree.md) |
 | K47a | The documents let a consumer see rows again after a deleted result topic | fixed | `QueryFailureTest.repeatsNoRowOfADeletedTopic` | [K47a-rows-repeat-after-deleted-topic](bugs/K47a-rows-repeat-after-deleted-topic.md) |
 | K47b | A failed side-output pass loses late records | fixed | `SeveralStreamsTest.commitsTheRetainedLateRecordsOfAPassThatHasLostOthers` | [K47b-failed-pass-loses-late-records](bugs/K47b-failed-pass-loses-late-records.md) |
 | K47c | A replacement with another join delay omits or repeats rows | fixed | `QuerySuccessionTest.repeatsNoRowWhenAResetLengthensTheJoinDelay`, `omitsNoRowWhenAResetShortensTheJoinDelay` | [K47c-changed-join-delay](bugs/K47c-changed-join-delay.md) |

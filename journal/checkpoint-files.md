@@ -106,3 +106,9 @@ if its file would otherwise keep more garbage than there are live pages. In Kafk
 | another number of shards | are read first. Each shard copies its keys, and uploads them |
 
 To avoid window ends, a checkpoint may begin up to 0.5 s earlier or 2 s later than its interval. During a catch-up, one also follows twice as much event time, but at least 2 s.
+
+The sequencer marks a step as a checkpoint every few seconds, away from the times at which many windows end. During a catch-up it also does so when event time has advanced by
+two intervals, unless checkpoints would then take more than about 4% of the time. When a stage has run that step, it freezes its new pages, writes a header per operator,
+and continues. Other threads upload both as immutable files. A shard reports when its state is durable, and when its task has committed the output up to the cut. More than 32 shards form a grid of their own, and the first shard of each
+row stores the list of that row's state files as an **index file**. With all reports, shard 0 commits the checkpoint, which names the state files of its own
+row and the index files. The leader only deletes the files that no checkpoint in use references.

@@ -182,3 +182,15 @@ What remains beside a slow broker:
 - The next ID could add its partitions while the current one writes its records, which would shorten the cycle from three writes to two. That needs
   the partitions in advance, so it must add all that the task writes, and pay for a marker in each.
 - One writer per worker would share the sessions, and divide the transactions by the number of threads.
+
+## Rules in release 0.4.0
+
+Rows for another task's writer cross the network compressed. The writer builds Kafka's record batches in parallel work items, because a record's offset
+in its batch is part of the compressed bytes, and a broker's cost is mostly per batch.
+
+A writer uses two transactional IDs in turn, so a transaction can begin while Kafka still writes the markers of the previous one.
+
+A commit costs the brokers one append and one marker per partition, whatever its size. So a writer commits at an interval: 60% of
+`--latency-target`, less the step interval and the duration of its recent slow commits, and at least 20% of the target. It commits at once
+at a cut, during a backlog, when much output waits, and, if the interval is under 1 s, at each whole second of event time, where most windows end.
+Late and rejected records join the next commit, or are committed alone if no step follows within the target.

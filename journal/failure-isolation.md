@@ -111,3 +111,22 @@ One of three bundled brokers was killed, on three shared cores at 100 records/s,
 | one replica, on that broker | until the broker returns | 5.3 s |
 
 Not done: a topic that is slow but has its replicas is not recognized. An operator's exception still restarts the dataflow, unless it is [a limit](query-isolation.md).
+
+## Rules in release 0.4.0
+
+### A topic that cannot be written
+
+A result topic that refuses a write, or lacks replicas for a second, stops only its own query:
+
+1. The coordinator records the next **writer epoch**, with that topic. It ends the standbys.
+2. Each task abandons its open transaction, and repeats it without the topic under new transactional IDs. No checkpoint completes from now on.
+3. The coordinator fences the old IDs, and reads the topic's positions and the last checkpoint.
+4. It records that the query has failed at that checkpoint. The shards copy its state from the checkpoint's files, and drop it from their plan.
+
+The dataflow restarts instead if it is catching up, has no other query, or the query is being replaced, dropped or merged.
+
+### A query that delays the others
+
+While a step is late, a task samples which operators run, and **stops** a [costly query](../docs/query-lifecycle.md#isolation): operators that only it uses get no more rows, and one that has yielded does not continue.
+The output of every stage then names the query, so each writer omits it before an incomplete result arrives, and no checkpoint completes. When all tasks report that, the coordinator
+records step 4 above, and resumes the query in a dataflow of its own. The stop itself needs neither the coordinator nor a cut.

@@ -1,7 +1,7 @@
 # Indexes
 
 **Problem.** The latest row of one symbol took a scan of the result topic, at 0.5 to 20 lookups/s. The target was 50,000/s with a p99 of 5 ms on
-4 cores, and twice PostgreSQL's rate. [docs/indexes.md](earlier-measurements.md#indexes-and-subscribers) has the figures.
+4 cores, and twice PostgreSQL's rate. [The earlier measurements](earlier-measurements.md#indexes-and-subscribers) have the figures.
 
 ## Where the rows are
 

@@ -36,3 +36,12 @@ The mix has the same 1,800,827 rows in all three runs. Its busiest shard has 1.4
 1. Storing rows has 42% of the mix. About 22 joins each keep their own copy of the same quotes; joins with one input and key could share a log.
 2. The smallest joins are 20 to 45% slower than before, and their checkpoints larger. Packing a segment's columns would address both.
 3. One consumer without a usable condition makes a shared join form all pairs, and a hot key's pairs stay on one thread.
+
+## Rules in release 0.4.0
+
+A window over an interval join forms no pairs if the following holds. `EXPLAIN` then shows `per_left_row`.
+
+- It is a `LEFT JOIN`, or its interval does not reach past the left row. `ON` has only the keys and the interval.
+- The window groups by left columns, and computes only `COUNT`, `SUM`, `AVG`, `MIN` and `MAX`.
+- Each argument is a value of one side, or a sum or difference of such values that cannot overflow or round. A `DOUBLE` is not summed.
+- No condition reads both sides, and none reads the right side if the interval is longer than 5 s.

@@ -151,7 +151,7 @@ third of its share, so **the last three kept rows are within the noise.** Checks
 
 In the mixes, no method has over 10% of `OVER`. These were not built:
 
-- One generated loop per frame, or the Vector API. A sum passes five short loops. The benchmark machine has no AVX-512, and so
+- One generated loop per frame, or the Vector API. A sum passes five short loops. The measured machine has no AVX-512, and so
   no vector conversion between longs and doubles.
 - One ring geometry for all arguments of an operator, which would save a third of the appended runs.
 - Cheaper slices. With 8 tasks at 1,000,000 events/s, tails, combiners and boundaries were 30% of `OVER` in mix 5. A tail is

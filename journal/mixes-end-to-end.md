@@ -3,7 +3,7 @@
 ## Problem
 
 The operators were tuned with `bench-graph`, on one warm thread and without Kafka. There a mix fell from 8,000-17,000 ns per event to about 4,000.
-Nobody had timed a mix on a real cluster until the last hour. `docs/performance.md` at be19e6bc has the figures, and [a second series](#the-second-series) replaced them. The twelve mixes, the three
+Nobody had timed a mix on a real cluster before. `docs/performance.md` at be19e6bc has the figures, and [a second series](#the-second-series) replaced them. The twelve mixes, the three
 rounds of the main job and the scaling runs are from a63d8e68. The paced runs, the longer logs, Flink and the format costs are from
 ff3458e2, which adds only correctness fixes. The profiles and the run of seed 3 are from a build shortly before a63d8e68.
 

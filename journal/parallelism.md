@@ -48,7 +48,7 @@ Groups get equal shares of a cluster that is too small for all. Shares in propor
 
 ## On real machines
 
-`docs/scale.md` has the runs. They led to three changes, none of which has been measured again:
+[The earlier measurements](earlier-measurements.md#200-workers) have the runs. They led to three changes, none of which has been measured again:
 
 - Sixteen one-core workers fell behind the main job (`scale.md`), and 64 held it. The assumed peak now counts four times on such workers.
 - A takeover no longer restarts the observation of a backlog, because busy workers cause takeovers. I first blamed them for the slow growth, but they had ended before the backlog began.

@@ -68,3 +68,12 @@ The saved states of suspended queries stay in the shared topic, because they out
 Two things needed a list of topics. The keys of the shared topic used to show a new leader which dataflows its predecessor had
 removed, and now the position topics do. And the catalog's writer commits the copies, so its fencing must cover every position topic.
 A writer of their own would not be fenced with its leader, and an old leader's copy could then replace a newer one.
+
+## Rules in release 0.4.0
+
+All coordinators use one transactional ID, so a new leader fences the old one, and it reads the catalog to its end
+before it answers. The leader renews a lease record every second, and a standby takes over when the lease topic stops
+growing for 4 s, or for 1.25 s if its link to the leader has failed. A leader whose renewal has waited behind another slow commit tells the standbys so. Workers send heartbeats to the leader and report failed links. A worker that is involved in repeated failures is
+excluded for a growing time. One that answers none of the leader's probes for 6 s has failed, and a leader that hears from no worker lets its lease expire.
+Heartbeats also carry each worker's speed, and a [slow worker](../docs/scale.md#slow-workers) loses its tasks.
+A second process with the ID of a running worker exits with an error.

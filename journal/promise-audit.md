@@ -64,7 +64,7 @@ than 4.4, so the tests on the bundled broker remain the evidence for that versio
 
 Six audited runs, with 192 faults and 405,214,470 results, had no wrong row. 100,000 seeds passed,
 and two of the seven fault tests failed. Neither was repeated on that commit. An eighth, started to make up for the
-faults that seed 112 left unaudited, was stopped after 26 faults when the machine time ran out.
+faults that seed 112 left unaudited, was stopped after 26 faults.
 
 The plan for separate machines was `bullpen bench`. It has one SQL connection and its generator retries for only 20 s, so
 it cannot survive these faults. The fault test's own clients and audit ran instead, with two classes replaced so that they
@@ -89,7 +89,7 @@ With that change 20,000 seeds passed. On real processes, one of three kills of t
 resumed after 9.2 s, and the audit found no wrong row. To test its safety against live leaders, 8,000 seeds ran with a
 timeout of 0.7 s instead of 8 s. Workers tried to end a hold 6,367 times, and 7,993 seeds passed. In the other seven no
 statement succeeded after the faults, presumably because workers kept fencing a slow leader. So the timeout must stay
-above a standby's. The auditor wrote this fix, and another model reviewed it.
+above a standby's. The auditing model wrote this fix, and another model reviewed it.
 
 ### Seed 111: 3,213 ms between faults
 
@@ -194,7 +194,7 @@ kinds can find such a leak, because their generations are short.
 | `MergeDeferralTest` waits 180 s instead of 60 s | Follows the intended change |
 | `GrowthTest`, `LocalClusterTest`, `CatalogCompactionTest`, `StageCountTest` | Stricter |
 | `ExchangeOperatorTest`, `StateFilesTest`, `StorageFaultTest`, `StatusStatementsTest`, `CorePinningTest` and the fixtures | New signatures, the same assertions |
-| `Scenario` counts features in the versions that a follower sees | It can only count fewer. The auditor wrote this change, and no other model has checked it |
+| `Scenario` counts features in the versions that a follower sees | It can only count fewer. The auditing model wrote this change, and no other model has checked it |
 
 ### Runs
 
@@ -219,7 +219,7 @@ worker that had had no tasks since the previous fault.
 
 ## The audit at 4f2ae4d
 
-A fourth model that had written none of the engine reviewed the two fixes since da48c21, and the last auditor's change to the simulation.
+A fourth model that had written none of the engine reviewed the two fixes since da48c21, and the last audit's change to the simulation.
 
 | Change | Verdict |
 | --- | --- |
@@ -317,7 +317,7 @@ a p99 of 596 to 936 ms, and a maximum of 878 to 1,311 ms. The test checks latenc
 
 ## The audit after release 0.1.0
 
-A model that had written none of the engine reviewed the changes since 8f81eaf, which several authors had made at the same time. It read the
+A model that had written none of the engine reviewed the changes since 8f81eaf. It read the
 archive, the arrival bounds, replacement, suspension and isolation, the commit repair, the broker's write-ahead log, eviction, masks and estimates,
 the shared exchange channels, and most of the new `OVER` and window code. It did not read the record formats, the SQL front end or the rings of `OVER`.
 
@@ -407,7 +407,7 @@ The review had read the code of all three faults of the engine, and missed them.
 | 9300204, 9301978 | A mark removed the arrival bounds of expired records, which only the scenario's reference can still read | The scenario restores those bounds |
 | Seven random queries | The generator wrote a negative literal start of `SUBSTRING`, which is now refused | It wraps the start in `COALESCE` |
 
-The auditor wrote these fixes. All 21 seeds pass with them. The runs on real processes were not repeated afterwards.
+The auditing model wrote these fixes. All 21 seeds pass with them. The runs on real processes were not repeated afterwards.
 
 Of 3,000 further seeds from 9500000 at f3cdb23e, **seed 9500282 fails**, with a missing rejected record. The scenario restores a query that was dropped before
 its first step, so the verifier expects side outputs from that query's first offset, although its dataflow was removed early. With the stored
@@ -475,11 +475,11 @@ One 32-core machine ran four sets of 8 cores, for 14 core-hours. Eight runs with
 | Failure | Diagnosis | State |
 | --- | --- | --- |
 | Seed 51804 timed out under the fetch quota | The quota is 80% of one read. Four dataflows read the trades: the main one, the join, a query created under the quota, and a side-output pass that the lag caused | **Not fixed** or repeated. The request quota then ran without it |
-| Seed 62206 ended with an exception in the audit | `ResultTimeline` looked up a dropped table | Fixed in 30528797, which the auditor wrote and nobody reviewed. Seed 62203 received that class while it ran |
+| Seed 62206 ended with an exception in the audit | `ResultTimeline` looked up a dropped table | Fixed in 30528797, which the auditing model wrote and nobody reviewed. Seed 62203 received that class while it ran |
 | Up to 3,331 ms after a restart of all nodes, up to 3,487 ms after the first start, and 2,143 ms at two `CREATE QUERY` | Presumably cold processes. The machine was 91% busy in its second minute | **Not fixed** |
 | 2,075 to 2,773 ms for the join in the feed's last second, in five runs. It is the only miss of three | Inferred: the audit rounds watermarks to 1 ms, so it takes a row for final that waits for the closing `ADVANCE WATERMARK` | Unconfirmed, so they count as misses |
 
-The faults of seed 62206 ran again in two halves, on cores that other audits shared. The first missed the 2 s several times. The auditor's own limit of ten minutes ended the second half's
+The faults of seed 62206 ran again in two halves, on cores that other audits shared. The first missed the 2 s several times. The audit's own limit of ten minutes ended the second half's
 comparison. So these have **no compared output with a standby**: `one-way-worker-to-coordinators`, `erase-broker`, `terminate-leader`,
 `kill-worker-then-worker`, `cut-broker-from-brokers` and `flapping-worker`.
 
@@ -489,7 +489,7 @@ now has a second dataflow, and the machine differed, so this neither shows nor e
 The highest fully recorded rate was 200,000 trades/s plus 50,000 on the second stream; no higher one was tried. At 2,000,000 events/s, `bullpen bench` ran with a standby,
 and each worker in its own network namespace. A sample of 15,453,814 rows equaled the reference. The highest latency was 5.4 s at the start, 1.7 s after a pause,
 1.8 s after an isolation, **2.5 s while the next standby started, and 3.8 s after a kill**. Two audits shared the machine, and the generator was up to 1.3 s late.
-The auditor had stopped a first attempt after 19 s of feed, at a latency of 12 s, because two other clusters were still running.
+A first attempt was stopped after 19 s of feed, at a latency of 12 s, because two other clusters were still running.
 
 ## After replicas and moving shards
 

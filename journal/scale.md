@@ -11,7 +11,7 @@ connections, so these questions stay open:
 4. What do a source pause, a hot symbol and a killed worker cost at that size?
 5. Does one coordinator start, checkpoint and recover nearly 1,000 workers?
 
-The answers were: no; yes; yes; much more than the targets; and still unknown. `docs/scale.md` has the hardware. The
+The answers were: no; yes; yes; much more than the targets; and still unknown. [Another file](first-release-measurements.md#200-and-1000-nodes) has the runs. The
 runs cost 483 core-hours.
 
 ## Growth in the simulation
@@ -98,7 +98,7 @@ The answers were: checkpoints yes and latency almost; mostly the brokers and the
 | I | the client consumes 100 of the 300 queries | Verified. Worst p99 2,195 ms, median commit 90 ms, drain after a pause 17 to 19 s. |
 
 F, G and H were stopped once their logs had been read, and are **not verified**. The changes within a row were not timed
-separately. The round cost 177 core-hours, of which 33 were charged for a request that got no machines. A run on 1,000
+separately. The round cost 177 core-hours. A run on 1,000
 nodes would have cost about 300 more, and was left out.
 
 Three runs of four measured the client, not the engine. Run C of the first round, whose latency rose while its source lag
@@ -176,8 +176,7 @@ The options that remain are fewer rounds, since split keys cost two of the five,
 since 200 already have far more capacity than the job needs. The second would meet the target by leaving 770 machines idle, and
 answers none of the questions, so I did not build it.
 
-The run cost 435 core-hours, where I had estimated 280: starting 771 machines took 11 minutes, and all were charged from the
-first. It was not repeated. Its sample happened to be three selective queries, and so is small.
+The run cost 435 core-hours, where I had estimated 280: starting 771 machines took 11 minutes. It was not repeated. Its sample happened to be three selective queries, and so is small.
 
 ## Fourth round: what still grew with workers squared
 
@@ -278,7 +277,7 @@ These were written before the runs. One machine answers none of them, because it
 4. Do four times the machines carry three times the work of 3,000 queries, and do groups beat one dataflow?
 5. How much of one slow broker's delay could a placement of partitions by writer remove?
 
-`docs/scale.md` has the figures. The round cost 257 core-hours. The second cluster had 283 nodes for five experiments at once. 1,000 nodes were to follow only
+[The earlier measurements](earlier-measurements.md#200-workers) have the figures. The round cost 257 core-hours. The second cluster had 283 nodes for five experiments at once. 1,000 nodes were to follow only
 if 200 passed with default options, which they did not.
 
 ### 200 forced workers

@@ -82,7 +82,7 @@ the graph before the first step, size the first row budget from the warm-up's ou
 
 ## Results
 
-[The manual](earlier-measurements.md#standbys) has the figures. There was VM time for two runs of each case, not three. The first `standby` run had heaps of 2 GiB, and went on to the
+[The earlier measurements](earlier-measurements.md#standbys) have the figures. There are two runs of each case, not three. The first `standby` run had heaps of 2 GiB, and went on to the
 failed rescale above. In the first `rescale` run, the added worker took over in the feed's last second. Cut links need network namespaces, which only the fault test has, and its
 recorded feed was run at 20,000 trades/s. Nothing was measured with a mix or on more than four workers.
 
@@ -98,7 +98,7 @@ What this says of a standby holds for a replica too, unless it names replicas.
 | The coordinator has not heard from it for 0.5 s, or it has not heard from Kafka or a peer for 0.7 s | The standby takes over if it is within 2 s of the active copy. If the worker was healthy, the cost is one takeover. Beyond 200 workers with tasks, the 0.5 s grow in proportion. In a copy with more than 32 workers, a silent link takes 3 s or more to notice. |
 | A worker of the standby fails | Output continues. If a watermark is being advanced, also by `'idle-timeout'`, output waits until the standby is removed, for up to 2 s. |
 | Both copies fail, or the standby has not reached the last checkpoint | The dataflow restarts from that checkpoint. |
-| A query's topic cannot be written | The active copy [continues without it](../docs/architecture.md#a-topic-that-cannot-be-written), and the standby is replaced. |
+| A query's topic cannot be written | The active copy [continues without it](failure-isolation.md#a-topic-that-cannot-be-written), and the standby is replaced. |
 | A query's operator fails, or a table gains a partition or a column | Both copies restart, because they have the same plan and input. |
 | A link between two workers of the active copy is slow | With replicas, rows take the other copy's link. A current standby takes over if three round trips in a row exceed those of its own links by 0.1 s. This needs a copy of at most 32 workers. Within an hour of such a takeover, the link must be slow for 30 s, and twice as long after each further one. |
 | A fetch of a task has taken 0.6 s, and its replica has run the step | The replica is promoted. Within an hour of that, the task must trail for 30 s. |

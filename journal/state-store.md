@@ -4,7 +4,7 @@
 
 At 2c594c4d, state was arrays that double, so paging began at 19% of the heap, and it evicted all keys of an operator at once.
 Rows that wait for the watermark had a second mechanism, which sorted and wrote a whole 256 MiB buffer on the task's thread. Every
-sixth checkpoint serialized all state again. [The manual](#the-state-store) describes the result, and
+sixth checkpoint serialized all state again. [A later section](#the-state-store) describes the result, and
 [checkpoint-files](checkpoint-files.md) how pages are stored.
 
 All figures are from a shared 32-vCPU machine with a load average near 20, so small differences mean nothing.
@@ -101,7 +101,7 @@ With 5,000 keys that are all hot, a record costs 13 ns against 4 ns in an array.
 
 ## On processes
 
-One run each of `/work/shared/stress`, on four cores. The delay includes 0.2 s of lateness and the heartbeat.
+One run each of the stress cases, on four cores. The delay includes 0.2 s of lateness and the heartbeat.
 
 | case | at 2c594c4d | now |
 | --- | --- | --- |

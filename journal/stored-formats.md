@@ -69,3 +69,36 @@ The sources lack the records below the checkpoints, except where a suspended que
 `ReleaseQueries` has the SQL, and a query's name gives its family. At each release, record new fixtures and add them to the
 test. The script compiles this checkout's recorder against the release, and requires the release's output to equal its
 reference. To reproduce older fixtures, run it at the commit that added them.
+
+## Records that the releases read differently
+
+The first new coordinator records the end offsets of each source topic. The records below them keep the earlier rules in every
+replay. The current rules apply to later records, and to all records of a new table. For a table of 0.1.0:
+
+| Input | Below those offsets | From them on |
+| --- | --- | --- |
+| A JSON time with the zone `+0000`, `+00` or `UTC`, or a fractional epoch | rejected | accepted |
+| A JSON epoch that falls in 1971 to 1979, in a `TIMESTAMP(1)`, `(4)` or `(7)` without `'timestamp-unit'` | accepted | rejected |
+| JSON fields whose names differ only in case | the last one counts | the exact name counts |
+| `'timestamp-unit'` of an Avro table | ignored | applied |
+| An Avro time in 1970, without that option | accepted | rejected |
+
+A table of 0.2.0 with a writer schema keeps the rules of that release in the same way:
+
+| Input | Below those offsets | From them on |
+| --- | --- | --- |
+| A type such as `google.type.Money`, whose file the schema omits | NULL | its value |
+| An enum such as `google.type.DayOfWeek`, whose file the schema omits, in a `VARCHAR` | its number, such as `3` | its name, such as `WEDNESDAY` |
+| Any other Protobuf type that the schema does not define | NULL | rejected |
+| A message index that selects the entry type of a map | read as that type | rejected |
+| An Avro decimal whose precision is absent or invalid | read as text | its value |
+| Avro `bytes` or `fixed` with any other annotation | read as text | rejected |
+| An Avro array with more empty items than the record has bytes left | rejected | accepted |
+
+A table of 0.3.0 or earlier keeps one rule in the same way:
+
+| Input | Below those offsets | From them on |
+| --- | --- | --- |
+| A record whose Kafka timestamp is 0 or negative | rejected as `future-timestamp` | checked against its arrival alone |
+
+[Clock leads](../docs/semantics.md#fast-clocks) apply only to records that no query had read.

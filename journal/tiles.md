@@ -104,3 +104,20 @@ The exchanges of mix 42864 now have 16% of the samples, about 340 ns: 74 to send
 The specialized program needs 95 ns for the same four orders on another machine. It has one sender and one dictionary, and sorts by time once. A task that is a [whole worker](work-items.md) has that too: one task costs 1,945 where four cost 2,112.
 
 Untried: keeping times as 32-bit offsets and finding the runs of sequences per chunk, which would halve the sort's arrays; and evaluating joins once in the sender, as further bit fields.
+
+## Rules in release 0.4.0
+
+With overlapping windows, the event time that a step spans adapts to its output, so a jump of the watermark takes several steps.
+
+A sender packs each batch once for all exchanges, into rows of a few words with a bit field per column. A shard of the same task gets
+the words of its rows by reference, and their strings are codes of one dictionary per column and task. Any other shard gets a **frame** of bit-packed columns, which has its own strings and depends only on its rows.
+A column whose strings rarely repeat stops sharing its dictionary, and a routing key with many strings gets one per shard. The receiver sorts a step by time once per routing, and groups it once per key set.
+It emits **tiles** of up to 16,384 rows, frequent keys first, and unpacks a column of a tile when the first operator reads it.
+
+Within a stage, filters and joins copy no rows. Each distinct condition is evaluated once per tile, as a bit mask, and frames and
+windows read the shared tile through their masks. The [planner](shared-plan.md#row-order-for-windows) arranges for the keys of windows to come in runs. A comparison with a costly value is decided from an estimate where that is certain.
+Windows reduce long runs of equal keys under those masks with the Vector API, and list only the other rows. A column is split into
+narrow integer parts once per batch, so the same loop sums 128-bit decimals and doubles exactly. A long `HOP` window does constant work per key in each slide.
+A window adds rows to a write buffer, and flushes that into immutable **segments** per range of key IDs. Its end merges the segments of one range at a time, so no stored group is
+looked up or changed. Windows with many keys **defer** the rows of rare keys: each is stored once for all of them, and aggregated at the flush, 4,096 keys at a time.
+Partial aggregates leave a shard only at the end of a step, by a rule on its rows, so every replay sends the same ones.

@@ -1,8 +1,8 @@
-# K47: The documents contradict each other, or promise less than the brief
+# K47: The documents contradict each other, or promise less than the requirements
 
 - State: fixed
 - Test: none for the wording; `ReadStatementsTest.previewsWithoutARecordThatAnAdvanceMakesLate` decides one case
-- Found by: a comparison of the documents with each other and with the brief
+- Found by: a comparison of the documents with each other and with the requirements
 
 Each disagreement was decided by today's code.
 
@@ -22,4 +22,4 @@ Each disagreement was decided by today's code.
 | Kubernetes | No pod was ever run, which the page now says first |
 
 The 2 s are a guarantee again, not a target, and their misses are known issues (K38 to K42). Four weaker statements were bugs of their own: K47a to K47d.
-Two are limits of the design, which no change of this round removes, and are now under "Known issues": hot keys that cannot be split, and a power loss of several brokers that do not sync.
+Two are limits of the design, which no fix of 0.3.0 removes, and are now under "Known issues": hot keys that cannot be split, and a power loss of several brokers that do not sync.

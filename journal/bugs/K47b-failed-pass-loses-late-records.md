@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `SeveralStreamsTest.commitsTheRetainedLateRecordsOfAPassThatHasLostOthers`
-- Found by: a comparison of the documents with the brief
+- Found by: a comparison of the documents with the requirements
 
 **Symptom.** If one offset of a pass was in neither the source nor the archive, the late and rejected records of all its offsets were missing, in every partition,
 although Kafka still had them.

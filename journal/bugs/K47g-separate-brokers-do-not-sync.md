@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `BrokerCommandTest.syncsEachWriteByDefault`
-- Found by: a comparison of the documents with the brief
+- Found by: a comparison of the documents with the requirements
 
 After [K5](K5-bundled-quorum-does-not-sync.md), a quorum synced only if its brokers shared a host. Separate hosts can lose power together too, and with it acknowledged input, results and statements.
 

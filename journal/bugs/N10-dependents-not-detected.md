@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `DefinitionStatementsTest.protectsTheDependenciesOfAQueryThatAnAddedColumnMakesAmbiguous`
-- Found by: a tester of the core
+- Found by: an independent test of the core
 
 After `ADD COLUMN` made a name in a running query ambiguous, its function could be replaced or dropped. `Dependents` binds each definition that mentions the
 changed name with and without the change, and passed one that did not bind before.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `DefinitionStatementsTest.keepsTheMeaningOfAQueryWhoseNameAnAddedColumnHas`
-- Found by: a tester of the clients and connectors
+- Found by: an independent test of the clients and connectors
 
 After `ADD COLUMN notional`, a new reader of `SELECT *, quantity * 2 AS notional` got NULL instead of 20. An added column also hid an alias in `QUALIFY`, and made a name ambiguous.
 The SQL of a query was bound against today's columns, and the catalog does not record which ones it saw.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `RegistryClientTest.neverRecordsAStoredSchemaAsMissing`
-- Found by: a tester of the clients and connectors
+- Found by: an independent test of the clients and connectors
 
 After a registry failed over to a lagging replica and a worker restarted, a running count fell from 288 to 89, and the 200 records were in no side output.
 

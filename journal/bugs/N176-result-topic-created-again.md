@@ -14,6 +14,6 @@
 
 **Not covered.** A new topic to which another client has written, or that was created while no worker ran and no query failed. Both break the assumptions in the guarantees, and `verify` reports the missing rows.
 In the simulation, with and without a foreign record, the old and the new topic together have each row once. So no result is wrong, and the report is of rows that the user deleted.
-A tester saw the same once for a topic that was replaced under a running query, which never failed.
+An independent test showed the same once for a topic that was replaced under a running query, which never failed.
 
 In 1 of 20 deletions under load, the deleted log held 10 rows of a transaction that then committed. `RESUME` counts them as written, like the topic's other rows.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `AuditTest.coversRecordsThatWereFetchedTogetherWithLaterOnes`
-- Found by: a tester of the operator's tools
+- Found by: an independent test of the operator's tools
 
 A range ended at the first mark with a time at or above `--to`, but a mark's offsets can precede its time by a whole fetch. The end now
 also needs a watermark at or above `--to`.

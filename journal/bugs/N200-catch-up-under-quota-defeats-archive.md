@@ -12,7 +12,7 @@
 
 **Cost.** Such a dataflow shares the quota with its archive, so it catches up later.
 
-**The tester's case still fails.** With that fix, 16,683 to 28,325 rows were missing in each of three runs. At five times the feed, 25,029 rows were missing before it and none after it, in one run each.
+**The original case still fails.** With that fix, 16,683 to 28,325 rows were missing in each of three runs. At five times the feed, 25,029 rows were missing before it and none after it, in one run each.
 The archive's reader has no claim to a share of the byte quota. After each refusal it requests 4 KiB, as the dataflow's readers do, and it also commits after each fetch. Most of its blocks had 3 to 15 KB.
 Output stalled for up to 54 s at a time, perhaps because `FallbackReader.updateListing` scans the archive again.
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `AuditTest.coversRecordsThatOnlyAMergedDataflowHasRead`
-- Found by: a tester of the operator's tools
+- Found by: an independent test of the operator's tools
 
 The audit covered ranges between two marks of one dataflow, and a short-lived catch-up dataflow has at most one.
 

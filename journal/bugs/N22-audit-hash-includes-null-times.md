@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `AuditTest.assignsARowToOneRangeOrNamesItIfItsTimeIsNull`
-- Found by: a tester of the operator's tools
+- Found by: an independent test of the operator's tools
 
 After a `LEFT JOIN`, the hash of a final range kept changing, because a NULL in the first `TIMESTAMP` column counted as inside it.
 A row's time is now its first `TIMESTAMP` that is not NULL. A row without one is in no range, and a warning counts such rows.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `ApplyStatementTest.acceptsAColumnAsAnEarlierReleaseStoredIt`
-- Found by: a tester of the fixes
+- Found by: an independent test of the fixes
 
 The corrections of `ILIKE`, `LOG` and `REGEXP_REPLACE` bind them to new expressions, and `TableDiff` required the stored ones to be equal. The catalog lacks a column's SQL,
 so `StoredColumns` also accepts the earlier translation of each, at any depth. The column keeps its stored meaning (K12).

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `ApplyStatementTest.keepsJoinsUnionsAndRankingsWhenTheirStreamGainsAnUnusedColumn`
-- Found by: a tester of the operator's tools
+- Found by: an independent test of the operator's tools
 
 `apply` of a directory that only added a column replaced an unchanged join. It had `'state' = 'empty'`, so it lost 402 of 12,063 pairs and its counts.
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `DefinitionStatementsTest.exposesAnAddedColumnThroughAQueryWithAnOutdatedPlan`
-- Found by: a tester of the fixes
+- Found by: an independent test of the fixes
 
 The fixes of N11 and K12 caused it. After an upgrade, or a second added column with the name of an alias, a view over the query failed, and its readers could not be replaced.
 

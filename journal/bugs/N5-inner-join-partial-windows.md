@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `FirstWindowsTest.omitsExactlyTheWindowsThatCanLackARow`
-- Found by: a tester of the core
+- Found by: an independent test of the core
 
 The first three windows had 15, 55 and 85 of 100 pairs. Engine and reference both kept the windows from the query's start plus
 `getDelayNanos`, which is 0 for an inner join. The same join with its inputs exchanged had the same defect through its lower bound.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `AuditTest.countsNoRecordOfARecreatedSourceTopic`
-- Found by: a tester of the operator's tools
+- Found by: an independent test of the operator's tools
 
 The audit applied the old topic's marks to the new topic's records, because it never compared the topic's ID with the catalog's.
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `AuditTest.keepsTheHashOfAFinalRangeAfterAGap`
-- Found by: a tester of the operator's tools
+- Found by: an independent test of the operator's tools
 
 A range of 400 rows had none after the gap. The statement removes the earlier versions from the catalog, so `ResultTimes` decoded their rows with the newest columns.
 

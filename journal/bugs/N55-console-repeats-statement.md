@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `ConsoleServerTest.acceptsAScriptTokenOnceAndNotAfterARestart`
-- Found by: a tester of the clients
+- Found by: an independent test of the clients
 
 An `UPDATE` that adds 100 added 200 when a proxy closed the connection before the response. Chromium resends any request that fails on a reused connection before its first response byte.
 

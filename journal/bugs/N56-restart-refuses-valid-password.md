@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `ConsoleServerTest.judgesNoPasswordOfTheCatalogBeforeItIsLoaded`
-- Found by: a tester of the clients
+- Found by: an independent test of the clients
 
 Each restart ended the console's subscriptions, because `RequestGuard` looked users up in an empty or partly read catalog. The latter also accepted a replaced password for `/metrics`.
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `AuditTest.failsWhenAllRecordsOfTheTimeRangeAreLost`
-- Found by: a tester of the operator's tools
+- Found by: an independent test of the operator's tools
 
 A regression of N20. A range ends only at a mark whose watermark has reached `--to`, which the start of a later dataflow lacks. The range was therefore widened to records after the gap, and their count hid that nothing was checked.
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `OutputVerifierTest.requiresSideRecordsThatOneJoinHasReadWhileAnotherIsStalled`
-- Found by: a tester of the operator's tools
+- Found by: an independent test of the operator's tools
 
 The side outputs of a table were compared only with the first group of queries that reads it. Records beyond that group's watermark are optional, although another join had passed them.
 

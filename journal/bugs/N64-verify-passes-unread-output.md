@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `OutputVerifierTest.failsIfAnOpenTransactionHidesStoredOutput`
-- Found by: a tester of the operator's tools
+- Found by: an independent test of the operator's tools
 
 At its timeout, `TopicComparison.checkRemainder` ignored the records behind an open transaction, among them a committed duplicate. A selected query that lacks results since a failure was named, but also left the exit status at 0.
 

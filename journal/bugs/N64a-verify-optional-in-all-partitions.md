@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `OutputVerifierTest.requiresTheRowsThatOnlyAnotherPartitionHadBeforeADeletion`
-- Found by: a tester of the operator's tools, as a lead
+- Found by: an independent test of the operator's tools, as a lead
 
 A failure stops each result partition at its own position, and the reference does not compute the partition of a key. A row between those positions was missed only if a later row of its key followed.
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `AuditTest.requiresALateRecordThatAStalledJoinHasCommitted`
-- Found by: a tester of the checkers
+- Found by: an independent test of the checkers
 
 `audit` counted a late record of a plain query, and passed although the late topic was empty. A side output was optional until its owner had checkpointed the offset. A stalled join that reads ahead keeps the ownership and commits side outputs, but takes no checkpoint.
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `AuditTest.failsForALostRangeWhenALaterTableBeginsWithARejectedRecord`
-- Found by: a tester of the checkers
+- Found by: an independent test of the checkers
 
 A remainder of N62. A rejected record before the first watermark of a table without gaps had the lowest possible time, so it preceded every `--to`, and one such record in any table let a wholly lost range pass.
 

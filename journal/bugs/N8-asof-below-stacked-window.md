@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `WindowExamplesTest.joinsWindowResultsByTheirOwnTimeBelowAnotherWindow`
-- Found by: a tester of the core
+- Found by: an independent test of the core
 
 With `TUMBLE` over bars on the left, `x.bar_time - INTERVAL '1' SECOND > y.bar_time` always took a bar that was one too late.
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Test: `DefinitionStatementsTest.hidesAnAddedColumnFromAViewOverAQuery`
-- Found by: a tester of the core
+- Found by: an independent test of the core
 
 A view `mirrored (seller, buyer, ts)` over a `SELECT *` query gave the columns under their underlying names once the stream had a fourth, so a new query read
 the buyer as the seller. The query inside the view saw all columns, and on a wrong count the binder silently dropped the view's names.
