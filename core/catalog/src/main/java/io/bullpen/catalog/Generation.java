@@ -121,27 +121,11 @@ public record Generation(
         }
 
         public Recovery withPositionTopicId(String topicId) {
-            return new Recovery(
-                    generationNumber,
-                    checkpoint,
-                    outputs,
-                    sideOutputOffsets,
-                    readPositions,
-                    rowCounts,
-                    topicId,
-                    resumption);
+            return createCopy(checkpoint, rowCounts, topicId, resumption);
         }
 
         public Recovery withResumption(@Nullable Resumption resumed) {
-            return new Recovery(
-                    generationNumber,
-                    checkpoint,
-                    outputs,
-                    sideOutputOffsets,
-                    readPositions,
-                    rowCounts,
-                    positionTopicId,
-                    resumed);
+            return createCopy(checkpoint, rowCounts, positionTopicId, resumed);
         }
 
         public Resumption computeResumption() {
@@ -149,27 +133,11 @@ public record Generation(
         }
 
         public Recovery withCheckpoint(Checkpoint later) {
-            return new Recovery(
-                    generationNumber,
-                    later,
-                    outputs,
-                    sideOutputOffsets,
-                    readPositions,
-                    rowCounts,
-                    positionTopicId,
-                    resumption);
+            return createCopy(later, rowCounts, positionTopicId, resumption);
         }
 
         Recovery withRowCounts(RowCounts counts) {
-            return new Recovery(
-                    generationNumber,
-                    checkpoint,
-                    outputs,
-                    sideOutputOffsets,
-                    readPositions,
-                    counts,
-                    positionTopicId,
-                    resumption);
+            return createCopy(checkpoint, counts, positionTopicId, resumption);
         }
 
         /** Returns the furthest position beyond the checkpoint that is committed or in resumed shards, or {@link Position#BEGINNING}. */
@@ -183,6 +151,12 @@ public record Generation(
                     ? Long.MIN_VALUE
                     : checkpoint.position().roundUpToTime();
             return streamReachedPositions().mapToLong(Position::roundUpToTime).reduce(stateNanos, Math::max);
+        }
+
+        private Recovery createCopy(
+                Checkpoint start, RowCounts counts, @Nullable String topicId, @Nullable Resumption resumed) {
+            return new Recovery(
+                    generationNumber, start, outputs, sideOutputOffsets, readPositions, counts, topicId, resumed);
         }
 
         private Stream<Position> streamReachedPositions() {
@@ -327,76 +301,40 @@ public record Generation(
                 addStandby(addition.slots().applyTo(assignedSlots), addition.checkpoint());
             case DataflowChange.RemoveStandby(int removed)
             when state instanceof GenerationState.Running ->
-                new Generation(
-                        number,
-                        true,
-                        tasks,
-                        recovery,
-                        selectStandbys(other -> other != removed),
-                        lastNumber,
-                        writers,
-                        placement,
-                        replication);
+                withCopies(selectStandbys(other -> other != removed), replication, lastNumber);
             // The other standbys end, because they may be ahead of the one that takes over, and so of its next cut.
             case DataflowChange.ProposeTakeover(int successor)
             when state instanceof GenerationState.Running ->
-                new Generation(
-                        successor,
-                        false,
-                        tasks,
-                        recovery,
-                        selectStandbys(other -> other == successor),
-                        lastNumber,
-                        writers,
-                        placement,
-                        replication.withoutReplicas());
+                proposeSuccessor(successor, selectStandbys(other -> other == successor));
             case DataflowChange.CompleteTakeover(Recovery start)
             when state instanceof GenerationState.TakingOver(Generation successor) ->
                 activateTasks(successor.tasks, successor.placement, start);
             // A standby may not have reached the checkpoint at which the queries will fail.
             case DataflowChange.RetireWriters(List<WriteFailure> failures)
             when state instanceof GenerationState.Running || state instanceof GenerationState.Isolating ->
-                new Generation(
-                        number,
-                        true,
-                        tasks,
-                        recovery,
-                        List.of(),
-                        lastNumber,
-                        writers.startEpoch(failures),
-                        placement,
-                        replication.withoutReplicas());
+                replaceWriters(writers.startEpoch(failures));
             case DataflowChange.CompleteIsolation(Checkpoint checkpoint)
             when state instanceof GenerationState.Running || state instanceof GenerationState.Isolating ->
-                new Generation(
-                        number,
-                        true,
-                        tasks,
-                        recovery.withCheckpoint(checkpoint),
-                        List.of(),
-                        lastNumber,
-                        writers.completeIsolation(),
-                        placement,
-                        replication.withoutReplicas());
+                replaceWriters(writers.completeIsolation()).withRecovery(recovery.withCheckpoint(checkpoint));
             case DataflowChange.AddReplicas(Map<Integer, TaskSlot> slotsByTask)
             when state instanceof GenerationState.Running ->
-                withReplication(
-                        replication.addReplicas(slotsByTask, lastNumber + 1),
+                withCopies(
                         standbys,
+                        replication.addReplicas(slotsByTask, lastNumber + 1),
                         lastNumber + slotsByTask.size());
             case DataflowChange.StartReplicas(List<Integer> numbers, Checkpoint checkpoint)
             when state instanceof GenerationState.Running ->
-                withReplication(replication.startReplicas(numbers, checkpoint), standbys, lastNumber);
+                withCopies(standbys, replication.startReplicas(numbers, checkpoint), lastNumber);
             case DataflowChange.RemoveReplicas(List<Integer> numbers)
             when state instanceof GenerationState.Running ->
-                withReplication(
-                        replication.removeReplicas(replica -> numbers.contains(replica.number())),
+                withCopies(
                         standbys,
+                        replication.removeReplicas(replica -> numbers.contains(replica.number())),
                         lastNumber);
             // A standby may be ahead of a new sequencer.
             case DataflowChange.ProposePromotion(List<Integer> numbers)
             when state instanceof GenerationState.Running || state instanceof GenerationState.Promoting ->
-                withReplication(replication.proposePromotion(numbers), List.of(), lastNumber);
+                withCopies(List.of(), replication.proposePromotion(numbers), lastNumber);
             case DataflowChange.CompletePromotion(Recovery committed)
             when state instanceof GenerationState.Promoting ->
                 promoteReplicas(Replication.Replica::promoted, committed).withAddedRows(recovery.rowCounts());
@@ -410,14 +348,32 @@ public record Generation(
     }
 
     Generation proposeSuccessor() {
+        return proposeSuccessor(lastNumber + 1, List.of());
+    }
+
+    private Generation proposeSuccessor(int successorNumber, List<Generation> keptStandbys) {
         return new Generation(
-                lastNumber + 1,
+                successorNumber,
                 false,
                 tasks,
                 recovery,
-                List.of(),
-                lastNumber + 1,
+                keptStandbys,
+                lastNumber,
                 writers,
+                placement,
+                replication.withoutReplicas());
+    }
+
+    /** Also ends the standbys and the replicas. */
+    private Generation replaceWriters(WriterEpochs epochs) {
+        return new Generation(
+                number,
+                active,
+                tasks,
+                recovery,
+                List.of(),
+                lastNumber,
+                epochs,
                 placement,
                 replication.withoutReplicas());
     }
@@ -427,7 +383,7 @@ public record Generation(
         return withRecovery(recovery.withRowCounts(sums));
     }
 
-    private Generation withReplication(Replication changed, List<Generation> newStandbys, int newLastNumber) {
+    private Generation withCopies(List<Generation> newStandbys, Replication changed, int newLastNumber) {
         return new Generation(number, active, tasks, recovery, newStandbys, newLastNumber, writers, placement, changed);
     }
 
@@ -450,7 +406,7 @@ public record Generation(
         Generation added = new Generation(lastNumber + 1, false, slots, Recovery.ofStandby(lastNumber + 1, checkpoint));
         List<Generation> all =
                 Stream.concat(standbys.stream(), Stream.of(added)).toList();
-        return new Generation(number, true, tasks, recovery, all, added.number, writers, placement, replication);
+        return withCopies(all, replication, added.number);
     }
 
     private List<Generation> selectStandbys(IntPredicate numberFilter) {

@@ -61,18 +61,13 @@ final class FailoverPolicy {
         }
         int workerCount = catalog.countAssignedWorkers();
         List<TaskCopy> owners = active.listOwners();
-        // A cut link has two ends. More owners than that miss a peer that is starved, which their promotion would not
-        // help.
         if (!active.replication().listPromoted().isEmpty()
                 || owners.stream()
                         .anyMatch(owner -> membership.isUnresponsive(owner.slot(), workerCount)
-                                || membership.isDegraded(owner.slot()))
-                || owners.stream()
-                                .filter(owner -> membership.hasSilentPeer(owner.slot()))
-                                .count()
-                        > 2) {
+                                || membership.isDegraded(owner.slot()))) {
             explainedSilenceMillis = clock.getElapsedMillis() + SILENCE_MEMORY_MILLIS;
         }
+        SilentLinks silentLinks = membership.findSilentLinks(active, workerCount);
         List<Integer> numbers = new ArrayList<>();
         // Of the two ends of a link, the one that is not the sequencer is replaced.
         for (TaskCopy owner : owners.reversed()) {
@@ -81,6 +76,7 @@ final class FailoverPolicy {
             }
             findFailure(dataflow, active, owner, failures.get(owner.slot().workerId()))
                     .or(() -> findDelay(dataflow, owner, workerCount, status))
+                    .or(() -> findSilence(active, owner, silentLinks))
                     .or(() -> findTrailing(catalog, dataflow, active, owner, status))
                     .ifPresent(cause -> replicas.streamCandidates(catalog, dataflow, active, owner.task(), status)
                             .filter(cause.isSuitable())
@@ -121,13 +117,8 @@ final class FailoverPolicy {
 
     private Optional<Cause> findDelay(DataflowEntry dataflow, TaskCopy owner, int workerCount, ClusterStatus status) {
         Generation.TaskSlot slot = owner.slot();
-        Predicate<Replication.Replica> isClose =
-                replica -> replicas.getMonitor(replica).canReplaceSuspected();
         if (membership.isUnresponsive(slot, workerCount)) {
-            return Optional.of(new Cause("worker %s does not answer".formatted(slot.workerId()), isClose));
-        }
-        if (membership.hasSilentPeer(slot) && clock.getElapsedMillis() > explainedSilenceMillis) {
-            return Optional.of(new Cause("worker %s does not hear from another".formatted(slot.workerId()), isClose));
+            return Optional.of(new Cause("worker %s does not answer".formatted(slot.workerId()), this::isClose));
         }
         return membership.isDegraded(slot)
                 ? Optional.of(new Cause(
@@ -135,6 +126,17 @@ final class FailoverPolicy {
                         replica -> !replicas.isImpaired(replica.slot())
                                 && StandbyPolicy.isUpToDate(dataflow, replica.toStandby(), status)))
                 : Optional.empty();
+    }
+
+    private Optional<Cause> findSilence(Generation active, TaskCopy owner, SilentLinks links) {
+        return clock.getElapsedMillis() > explainedSilenceMillis && links.isAttributedTo(owner.slot(), active.tasks())
+                ? Optional.of(new Cause(
+                        "a link of worker %s is silent".formatted(owner.slot().workerId()), this::isClose))
+                : Optional.empty();
+    }
+
+    private boolean isClose(Replication.Replica replica) {
+        return replicas.getMonitor(replica).canReplaceSuspected();
     }
 
     /**
@@ -165,7 +167,7 @@ final class FailoverPolicy {
     }
 
     private Optional<Long> findStepAgeMillis(DataflowEntry dataflow, TaskCopy copy) {
-        return membership.findCopyStatus(dataflow.id(), copy).map(CopyStatus::stepAgeMillis);
+        return membership.getCopyReports().findCopyStatus(dataflow.id(), copy).map(CopyStatus::stepAgeMillis);
     }
 
     private static boolean isOwner(Generation active, TaskId copy) {

@@ -18,8 +18,6 @@ final class FailureDetector {
     /** True if the leader's own link to the worker has failed since the last heartbeat. */
     private boolean unreachable;
 
-    private boolean silentPeer;
-
     /** True if the worker no longer hears from the log while the leader does. */
     private boolean disconnected;
 
@@ -52,7 +50,6 @@ final class FailureDetector {
         }
         heartbeatMillis = nowMillis;
         unreachable = false;
-        silentPeer = heartbeat.silentPeer();
         disconnected = leaderConnectedToLog && !heartbeat.connectedToLog() && !heartbeat.throttled();
         deadlineMillis = nowMillis + timeouts.computeHeartbeatTimeoutMillis();
     }
@@ -104,12 +101,7 @@ final class FailureDetector {
                 || (probeMillis != null && nowMillis > probeMillis + 3 * timeouts.computeHeartbeatTimeoutMillis());
     }
 
-    /** Returns true if the worker no longer hears from another one, which may be the fault of either. */
-    boolean hasSilentPeer() {
-        return silentPeer && !timeouts.isCongested();
-    }
-
-    /** Returns true if the worker itself may have failed. {@code assignedWorkerCount} determines the interval of its heartbeats. */
+    /** Returns true if the worker may have failed. {@code assignedWorkerCount} determines the interval of its heartbeats. */
     boolean isUnresponsive(int assignedWorkerCount) {
         return unreachable
                 || (!timeouts.isCongested()

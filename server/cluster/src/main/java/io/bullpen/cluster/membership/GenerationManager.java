@@ -27,8 +27,7 @@ public final class GenerationManager {
     private final Scope term;
     private final Membership membership;
     private final GenerationPreparer preparer;
-    private final BiConsumer<String, NodeMessage> sender;
-    private final Runnable preparationListener;
+    private final Supplier<ManagedDataflow> dataflowFactory;
     private final SortedMap<Integer, ManagedDataflow> dataflows = new TreeMap<>();
     private final Map<QueryGroup, CompletableFuture<?>> creationsByGroup = new HashMap<>();
 
@@ -42,8 +41,7 @@ public final class GenerationManager {
         this.term = term;
         this.membership = membership;
         this.preparer = preparer;
-        this.sender = sender;
-        this.preparationListener = preparationListener;
+        dataflowFactory = () -> new ManagedDataflow(term, membership, preparer, sender, preparationListener);
     }
 
     /** Returns the changes that are due. The caller records them as the transaction that follows {@code catalog}. */
@@ -127,7 +125,6 @@ public final class GenerationManager {
     }
 
     private ManagedDataflow getDataflow(int id) {
-        return dataflows.computeIfAbsent(
-                id, _ -> new ManagedDataflow(term, membership, preparer, sender, preparationListener));
+        return dataflows.computeIfAbsent(id, _ -> dataflowFactory.get());
     }
 }

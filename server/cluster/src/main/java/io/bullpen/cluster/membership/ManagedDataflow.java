@@ -38,12 +38,11 @@ final class ManagedDataflow {
     private final Scope term;
     private final Membership membership;
     private final GenerationPreparer preparer;
-    private final BiConsumer<String, NodeMessage> sender;
+    private final Supplier<StandbyPolicy> standbyPolicyFactory;
     private final Runnable preparationListener;
     private final List<Removal> removals = new ArrayList<>();
     private final RestartBackoff backoff = new RestartBackoff();
     private final RestartPolicy policy;
-    private final LinkBackoff linkBackoff;
     private final SuspendedGeneration suspended;
     private final ShardMover mover;
 
@@ -71,9 +70,9 @@ final class ManagedDataflow {
         this.term = term;
         this.membership = membership;
         this.preparer = preparer;
-        this.sender = sender;
         this.preparationListener = preparationListener;
-        linkBackoff = new LinkBackoff(term);
+        var linkBackoff = new LinkBackoff(term);
+        standbyPolicyFactory = () -> new StandbyPolicy(term, membership, preparer, linkBackoff, sender);
         suspended = new SuspendedGeneration(term, membership);
         mover = new ShardMover(term, membership, preparer, sender);
         policy = new RestartPolicy(term, membership, backoff);
@@ -81,7 +80,7 @@ final class ManagedDataflow {
         failover = new FailoverPolicy(term, membership, replicaMonitor);
         replicas = new ReplicaPolicy(term, membership, replicaMonitor, new StartCheckpoint(term, preparer, sender));
         promotion = new Promotion(term, membership, preparer, preparationListener);
-        standbys = new StandbyPolicy(term, membership, preparer, linkBackoff, sender);
+        standbys = standbyPolicyFactory.get();
         isolation = new TopicIsolation(term, preparer, preparationListener);
     }
 
@@ -272,7 +271,7 @@ final class ManagedDataflow {
             Generation generation,
             Function<GenerationPreparer.Preparation, List<CatalogChange>> activation) {
         if (preparedNumber != generation.number()) {
-            standbys = new StandbyPolicy(term, membership, preparer, linkBackoff, sender);
+            standbys = standbyPolicyFactory.get();
             isolation = new TopicIsolation(term, preparer, preparationListener);
             preparedNumber = generation.number();
             preparation = null;

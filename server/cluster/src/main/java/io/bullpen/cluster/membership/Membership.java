@@ -4,22 +4,17 @@ import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.FailedWorker;
 import io.bullpen.catalog.Generation;
-import io.bullpen.catalog.TaskCopy;
 import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.protocol.NodeMessage;
-import io.bullpen.dataflow.protocol.CopyStatus;
-import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.environment.Scheduler;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Passes the workers' messages to their {@link Member}s, and answers which of them can have tasks. */
 public final class Membership {
@@ -178,24 +173,12 @@ public final class Membership {
      *
      * @param assignedWorkerCount determines the interval of the heartbeats
      */
-    boolean isSuspected(Generation.TaskSlot slot, int assignedWorkerCount) {
-        return isUnresponsive(slot, assignedWorkerCount) || hasSilentPeer(slot);
-    }
-
-    /** Is {@link #isSuspected} without the failures that may be another worker's. */
     boolean isUnresponsive(Generation.TaskSlot slot, int assignedWorkerCount) {
         return isLost(slot)
                 || testMember(
                         slot,
                         member -> !member.isWarmingWithoutRecords()
                                 && member.getDetector().isUnresponsive(assignedWorkerCount));
-    }
-
-    boolean hasSilentPeer(Generation.TaskSlot slot) {
-        return testMember(
-                slot,
-                member -> !member.isWarmingWithoutRecords()
-                        && member.getDetector().hasSilentPeer());
     }
 
     /** Returns true if the tasks of {@code generation} exchange rows without relays. */
@@ -205,36 +188,19 @@ public final class Membership {
                 member -> generation.tasks().size() <= member.getIdentity().maxSingleRowTasks());
     }
 
-    Optional<CopyStatus> findCopyStatus(int dataflowId, TaskCopy copy) {
-        return streamHeartbeat(copy.slot())
-                .flatMap(heartbeat -> heartbeat.copies().stream())
-                .filter(status -> status.task().equals(TaskId.of(dataflowId, copy)))
-                .findFirst();
+    CopyReports getCopyReports() {
+        return new CopyReports(members);
     }
 
-    /** Returns the failed links whose ends are both in {@code generation}. */
-    List<NodeMessage.FailedLink> listFailedLinks(int dataflowId, Generation generation) {
-        List<TaskCopy> copies = generation.listTaskCopies();
-        Set<TaskId> ids =
-                copies.stream().map(copy -> TaskId.of(dataflowId, copy)).collect(Collectors.toSet());
-        return copies.stream()
-                .flatMap(copy -> streamHeartbeat(copy.slot()))
-                .flatMap(heartbeat -> heartbeat.failedLinks().stream())
-                .filter(link -> ids.contains(link.sender()) && ids.contains(link.receiver()))
-                .toList();
+    Zones getZones() {
+        return new Zones(members);
     }
 
-    private Stream<NodeMessage.Heartbeat> streamHeartbeat(Generation.TaskSlot slot) {
-        return Stream.ofNullable(members.get(slot.workerId())).map(Member::getHeartbeat);
-    }
-
-    /** Returns the longest round trip between two workers of {@code copy}, if it has a standby or is one. */
-    long findMaxRoundTripMillis(Generation copy) {
-        return copy.listWorkerIds().stream()
-                .flatMap(id -> Stream.ofNullable(members.get(id)))
-                .mapToLong(member -> member.getHeartbeat().peerRoundTripMillis())
-                .max()
-                .orElse(0);
+    SilentLinks findSilentLinks(Generation copy, int assignedWorkerCount) {
+        return new SilentLinks(copy.listTaskCopies().stream()
+                .filter(task -> !timeouts.isCongested() && !isUnresponsive(task.slot(), assignedWorkerCount))
+                .map(task -> Objects.requireNonNull(members.get(task.slot().workerId())))
+                .toList());
     }
 
     FailureReports findFailures(int dataflowId, Generation generation) {
@@ -261,27 +227,6 @@ public final class Membership {
                 .sorted(Comparator.comparing(member -> member.getIdentity().zone()))
                 .map(Member::createSlot)
                 .toList();
-    }
-
-    /** Returns true if the workers with these IDs are known to be in one zone. */
-    boolean sharesZone(String workerId, String otherId) {
-        return !getZone(workerId).isEmpty() && getZone(workerId).equals(getZone(otherId));
-    }
-
-    /** Returns the IDs of the workers that would fail together with a worker of {@code copy}. */
-    Set<String> listZoneWorkerIds(Generation copy) {
-        Set<String> zones = copy.listWorkerIds().stream()
-                .map(this::getZone)
-                .filter(zone -> !zone.isEmpty())
-                .collect(Collectors.toSet());
-        return members.keySet().stream()
-                .filter(id -> zones.contains(getZone(id)))
-                .collect(Collectors.toSet());
-    }
-
-    private String getZone(String workerId) {
-        Member member = members.get(workerId);
-        return member == null ? "" : member.getIdentity().zone();
     }
 
     private boolean isTermNew() {

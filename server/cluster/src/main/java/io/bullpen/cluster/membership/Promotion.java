@@ -91,6 +91,7 @@ final class Promotion {
             return Optional.of(read.position());
         }
         return membership
+                .getCopyReports()
                 .findCopyStatus(dataflow.id(), active.listOwners().getFirst())
                 .map(CopyStatus::pause)
                 .filter(pause ->

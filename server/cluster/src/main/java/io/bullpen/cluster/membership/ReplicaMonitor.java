@@ -35,7 +35,7 @@ final class ReplicaMonitor {
         for (Replication.Replica replica : active.replication().replicas()) {
             getMonitor(replica).onStatus(status.findStandbyStatus(dataflow, replica.toStandby()));
         }
-        List<NodeMessage.FailedLink> links = membership.listFailedLinks(dataflow.id(), active);
+        List<NodeMessage.FailedLink> links = membership.getCopyReports().listFailedLinks(dataflow.id(), active);
         reportMillisByLink.keySet().retainAll(links);
         links.forEach(link -> reportMillisByLink.putIfAbsent(link, clock.getElapsedMillis()));
     }
@@ -72,6 +72,7 @@ final class ReplicaMonitor {
                         && !membership.hasFailed(dataflow.id(), replica.toStandby())
                         && hasCommittedStep(dataflow, replica, status)
                         && membership
+                                .getCopyReports()
                                 .findCopyStatus(dataflow.id(), replica.toCopy())
                                 .filter(copy -> copy.sequencerNumber() == active.getTaskNumber(0))
                                 .isPresent());

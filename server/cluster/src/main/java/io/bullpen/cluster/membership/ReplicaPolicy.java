@@ -192,9 +192,11 @@ final class ReplicaPolicy {
     private Optional<Replication.Replica> findMisplacedReplica(
             Generation active, List<Generation.TaskSlot> freeWorkers) {
         return active.replication().replicas().stream()
-                .filter(replica -> membership.sharesZone(
-                                replica.slot().workerId(),
-                                active.tasks().get(replica.task()).workerId())
+                .filter(replica -> membership
+                                .getZones()
+                                .sharesZone(
+                                        replica.slot().workerId(),
+                                        active.tasks().get(replica.task()).workerId())
                         && freeWorkers.stream()
                                 .anyMatch(worker ->
                                         worker.shardCount() >= replica.slot().shardCount()
@@ -209,6 +211,7 @@ final class ReplicaPolicy {
         replicas.stream()
                 .filter(replica -> replica.checkpoint() == null)
                 .forEach(replica -> membership
+                        .getCopyReports()
                         .findCopyStatus(dataflow.id(), replica.toCopy())
                         .map(CopyStatus::inputStart)
                         .filter(start -> start.timeNanos()
@@ -254,8 +257,8 @@ final class ReplicaPolicy {
 
     private boolean sharesZone(Generation active, int task, Generation.TaskSlot worker) {
         return active.listTaskCopies().stream()
-                .anyMatch(copy ->
-                        copy.task() == task && membership.sharesZone(copy.slot().workerId(), worker.workerId()));
+                .anyMatch(copy -> copy.task() == task
+                        && membership.getZones().sharesZone(copy.slot().workerId(), worker.workerId()));
     }
 
     /** An impaired worker soon either recovers, or is no longer offered. */

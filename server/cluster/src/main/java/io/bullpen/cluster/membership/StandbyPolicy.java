@@ -83,7 +83,8 @@ final class StandbyPolicy {
         }
         int workerCount = catalog.countAssignedWorkers();
         Predicate<Generation> isSuspected =
-                copy -> copy.tasks().stream().anyMatch(slot -> membership.isSuspected(slot, workerCount));
+                copy -> copy.tasks().stream().anyMatch(slot -> membership.isUnresponsive(slot, workerCount))
+                        || membership.findSilentLinks(copy, workerCount).hasTimeout();
         var failures = membership.findFailures(dataflow.id(), active).getFailuresByWorker();
         boolean failed = membership.hasFailed(dataflow.id(), active);
         Stream<Generation> candidates = active.standbys().stream()
@@ -203,15 +204,16 @@ final class StandbyPolicy {
     /** Returns a takeover by one of the healthy {@code standbys} if {@code active} has a slow worker or slower links. */
     private Optional<DataflowChange> pollFasterStandby(
             DataflowEntry dataflow, Generation active, Stream<Generation> standbys) {
-        Optional<Generation> fastest = standbys.min(Comparator.comparingLong(membership::findMaxRoundTripMillis));
+        Optional<Generation> fastest =
+                standbys.min(Comparator.comparingLong(membership.getCopyReports()::findMaxRoundTripMillis));
         Optional<Generation.TaskSlot> degraded =
                 active.tasks().stream().filter(membership::isDegraded).findFirst();
         if (degraded.isPresent()) {
             String reason = "worker %s is slow".formatted(degraded.get().workerId());
             return fastest.map(standby -> proposeTakeover(dataflow, standby, reason));
         }
-        long extraMillis = fastest.map(standby ->
-                        membership.findMaxRoundTripMillis(active) - membership.findMaxRoundTripMillis(standby))
+        long extraMillis = fastest.map(standby -> membership.getCopyReports().findMaxRoundTripMillis(active)
+                        - membership.getCopyReports().findMaxRoundTripMillis(standby))
                 .orElse(0L);
         if (!linkBackoff.pollSlowness(extraMillis > RoundTrips.MAX_EXTRA_MILLIS)) {
             return Optional.empty();
@@ -223,13 +225,14 @@ final class StandbyPolicy {
 
     private Set<String> listAvoidedWorkerIds(Generation active) {
         Set<String> workerIds = new HashSet<>(laggingWorkerIds);
-        workerIds.addAll(membership.listZoneWorkerIds(active));
+        workerIds.addAll(membership.getZones().listZoneWorkerIds(active));
         return workerIds;
     }
 
     /** Returns true if {@code standby} shares a zone with {@code active}, and its replacement would not. */
     private boolean canLeaveZone(Generation standby, Generation active, SlotAllocator allocator) {
-        return !Collections.disjoint(standby.listWorkerIds(), membership.listZoneWorkerIds(active))
+        return !Collections.disjoint(
+                        standby.listWorkerIds(), membership.getZones().listZoneWorkerIds(active))
                 && allocator.canAvoid(standby, listAvoidedWorkerIds(active));
     }
 

@@ -47,6 +47,11 @@ public final class LeaderVerifier {
         return catalog.version() > initialVersion ? Optional.ofNullable(catalog.leader()) : Optional.empty();
     }
 
+    /** Drops {@code message} unless the leader is verified. Any thread may call it. */
+    public void sendToLeader(NodeMessage message) {
+        findLeader().ifPresent(leader -> environment.sendToLeader(leader, message));
+    }
+
     private void requestTransaction() {
         Catalog catalog = catalogLog.getCatalog();
         LeaderEntry leader = catalog.leader();

@@ -25,7 +25,7 @@ public sealed interface NodeMessage {
      *
      * @param connectedToLog true if a fetch of the catalog has succeeded recently
      * @param throttled true if the log answers, but a quota delays the fetches of the catalog
-     * @param silentPeer true if the heartbeats of another worker have stopped arriving
+     * @param silentPeers the other workers whose heartbeats are overdue
      * @param peerRoundTripMillis the longest round trip to a worker with which it shares a replicated copy
      * @param draining true if the worker wants to exit once it has no task
      * @param warming true until the worker has run the current plans on synthetic rows
@@ -38,7 +38,7 @@ public sealed interface NodeMessage {
             long catalogVersion,
             boolean connectedToLog,
             boolean throttled,
-            boolean silentPeer,
+            List<SilentPeer> silentPeers,
             long peerRoundTripMillis,
             boolean draining,
             boolean warming,
@@ -48,6 +48,9 @@ public sealed interface NodeMessage {
             List<CopyStatus> copies,
             List<FailedLink> failedLinks)
             implements NodeMessage {}
+
+    /** Nothing has arrived from the worker at {@code address} since its heartbeat was due. It has {@code timedOut} after two more. */
+    record SilentPeer(String address, boolean timedOut) {}
 
     /** Messages from {@code sender} to {@code receiver} at {@code address} may have been lost, so one of them must leave its generation. */
     record FailedLink(TaskId sender, TaskId receiver, String address) {}

@@ -7,6 +7,7 @@ import io.bullpen.cluster.protocol.NodeEnvironment;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.cluster.protocol.RoundTrips;
 import io.bullpen.dataflow.protocol.TaskId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,19 +47,27 @@ final class PeerMonitor {
         this.environment = environment;
     }
 
-    void watchCopies(List<Generation> copies) {
-        Set<String> addresses = copies.stream()
-                .filter(copy -> copy.listWorkerIds().size() <= MAX_WORKER_COUNT)
-                .flatMap(copy -> copy.tasks().stream())
-                .map(Generation.TaskSlot::address)
+    /** Watches the other workers of each generation in which {@code workerId} has a task with a second copy. Returns true if there is such a generation. */
+    boolean watchCopies(Catalog catalog, String workerId) {
+        List<Generation> generations = catalog.dataflows().values().stream()
+                .filter(dataflow -> dataflow.listCopies().size() > 1)
+                .flatMap(dataflow -> dataflow.listRunningGenerations().stream())
+                .filter(generation -> generation.listTaskCopies().stream()
+                        .anyMatch(copy -> copy.slot().workerId().equals(workerId)))
+                .toList();
+        Set<String> addresses = generations.stream()
+                .filter(generation -> generation.listWorkerIds().size() <= MAX_WORKER_COUNT)
+                .flatMap(generation -> generation.listTaskCopies().stream())
+                .map(copy -> copy.slot().address())
                 .filter(address -> !address.equals(environment.transport().getAddress()))
                 .collect(Collectors.toSet());
         peersByAddress.keySet().retainAll(addresses);
         addresses.forEach(address -> peersByAddress.putIfAbsent(address, new Peer()));
+        watchTasks(catalog);
+        return !generations.isEmpty();
     }
 
-    /** Follows {@link #watchCopies}. */
-    void watchTasks(Catalog catalog) {
+    private void watchTasks(Catalog catalog) {
         Map<TaskId, Peer> peers = new HashMap<>();
         for (DataflowEntry dataflow : catalog.dataflows().values()) {
             dataflow.listRunningGenerations().stream()
@@ -106,11 +115,16 @@ final class PeerMonitor {
                 .orElse(0);
     }
 
-    /** Returns true if nothing has arrived from one peer in the time of three heartbeats. */
-    boolean hasSilentPeer(int intervalMillis) {
-        return peersByAddress.values().stream()
-                .anyMatch(peer ->
-                        getElapsedMillis() - Math.max(peer.heardMillis, peer.taskMessageMillis) > 3L * intervalMillis);
+    /** Includes the peers that have not timed out yet, so the first timeout finds the leader with the reports of all workers. */
+    List<NodeMessage.SilentPeer> listSilentPeers(int intervalMillis) {
+        List<NodeMessage.SilentPeer> silentPeers = new ArrayList<>();
+        peersByAddress.forEach((address, peer) -> {
+            long silenceMillis = getElapsedMillis() - Math.max(peer.heardMillis, peer.taskMessageMillis);
+            if (silenceMillis > 3L * intervalMillis / 2) {
+                silentPeers.add(new NodeMessage.SilentPeer(address, silenceMillis > 3L * intervalMillis));
+            }
+        });
+        return silentPeers;
     }
 
     private long getElapsedMillis() {

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Does this worker's part of the {@link ShardMove}s that the leader keeps requesting. It runs on the control thread. */
@@ -29,11 +30,12 @@ final class ShardMoves {
     private final Scope scope;
     private final Host host;
     private final SuspendedTasks suspended;
+    private final Consumer<NodeMessage> leaderSender;
     private final Map<Integer, RequestedMove> movesByDataflow = new TreeMap<>();
     /** Transport threads read it to deliver messages. */
     private final Map<TaskId, ShardFollower> followers = new ConcurrentHashMap<>();
 
-    /** The worker. */
+    /** The tasks of the worker. */
     interface Host {
         boolean isOwnSlot(Generation.TaskSlot slot);
 
@@ -43,13 +45,12 @@ final class ShardMoves {
         ShardFollower createFollower(TaskId id, Catalog catalog, @Nullable ShardHolder neighbor);
 
         void releaseQueue(TaskId id);
-
-        void sendToLeader(NodeMessage message);
     }
 
     private record RequestedMove(ShardMove move, Optional<Task> owner, long requestMillis) {}
 
-    ShardMoves(Scope scope, Host host, SuspendedTasks suspended) {
+    ShardMoves(Scope scope, Host host, SuspendedTasks suspended, Consumer<NodeMessage> leaderSender) {
+        this.leaderSender = leaderSender;
         this.scope = scope;
         this.host = host;
         this.suspended = suspended;
@@ -86,7 +87,7 @@ final class ShardMoves {
             Optional.ofNullable(move.checkpoint()).ifPresent(follower::startFrom);
             statuses.add(follower.getStatus());
         }
-        host.sendToLeader(new NodeMessage.MoveStatus(move.dataflowId(), move.number(), statuses));
+        leaderSender.accept(new NodeMessage.MoveStatus(move.dataflowId(), move.number(), statuses));
     }
 
     /** Must precede the start of the tasks that {@code catalog} assigns. */

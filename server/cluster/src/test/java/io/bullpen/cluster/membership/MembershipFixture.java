@@ -42,7 +42,7 @@ abstract class MembershipFixture {
                 0,
                 true,
                 false,
-                false,
+                List.of(),
                 0,
                 draining,
                 warming,

@@ -26,11 +26,11 @@ class MembershipTest extends MembershipFixture {
         membership.onHeartbeat(createHeartbeat("a", 1, /* draining= */ false, /* warming= */ true, List.of()), 0, true);
 
         simulator.runFor(1000);
-        assertThat(membership.isSuspected(ready, 3)).isTrue();
-        assertThat(membership.isSuspected(warming, 3)).isFalse();
+        assertThat(membership.isUnresponsive(ready, 3)).isTrue();
+        assertThat(membership.isUnresponsive(warming, 3)).isFalse();
 
         simulator.runFor(2000);
-        assertThat(membership.isSuspected(warming, 3)).isTrue();
+        assertThat(membership.isUnresponsive(warming, 3)).isTrue();
     }
 
     @Test

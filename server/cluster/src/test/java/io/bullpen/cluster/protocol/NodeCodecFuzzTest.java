@@ -47,7 +47,7 @@ class NodeCodecFuzzTest {
                         9,
                         true,
                         false,
-                        false,
+                        List.of(new NodeMessage.SilentPeer("peer:3", true)),
                         0,
                         false,
                         false,

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -140,6 +141,22 @@ class ReplicaTest extends ClusterFixture implements ClusterInternals {
         assertThat(measureMaxDelayMillis(15_000)).isLessThan(2000);
         assertThat(getGeneration().number()).isEqualTo(number);
         assertCheckpointsContinue();
+        assertOutputEqualsReference();
+    }
+
+    /** The leader hears from all workers, so only their reports of silent peers show the fault. */
+    @ParameterizedTest
+    @CsvSource({"a, true", "a, false", "b, true", "b, false"})
+    void replacesAnOwnerWhoseMessagesAreDelayedAndNotItsPeers(String worker, boolean outgoing) {
+        for (String peer : Stream.concat(OWNERS.stream(), REPLICAS.stream()).toList()) {
+            cluster.getNetwork().delayLink(outgoing ? worker : peer, outgoing ? peer : worker, 1500, 1000);
+        }
+
+        assertThat(measureMaxDelayMillis(6000)).isLessThan(2000);
+        assertThat(listOwners())
+                .isEqualTo(OWNERS.stream()
+                        .map(owner -> owner.equals(worker) ? REPLICAS.get(OWNERS.indexOf(owner)) : owner)
+                        .toList());
         assertOutputEqualsReference();
     }
 
