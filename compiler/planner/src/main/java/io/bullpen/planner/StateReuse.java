@@ -42,6 +42,11 @@ public final class StateReuse {
                 .toList();
     }
 
+    /** Returns true if several shards have state of one key of {@code query}. One without state has time slices only to order its output. */
+    public static boolean slicesState(StandingQuery query) {
+        return query.strategy() == Strategy.TIME && !listStatefulNodes(query).isEmpty();
+    }
+
     /** Returns the stateful nodes of {@code query}, each after its inputs. Saved state is stored in this order. */
     public static List<PhysicalNode> listStatefulNodes(StandingQuery query) {
         List<PhysicalNode> nodes = buildPlan(query).nodes();

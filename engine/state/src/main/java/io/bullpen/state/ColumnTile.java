@@ -91,8 +91,11 @@ final class ColumnTile {
             int line = 0;
             for (int column = start; column < end; column++) {
                 int usedBit = usedColumns[(column - start) >> 3] >> (column & 7) & 1;
-                addPrediction(column, predictors[column], line, -usedBit);
-                line += usedBit;
+                if (usedBit == 0) {
+                    copyPrediction(column, predictors[column]);
+                } else {
+                    addPrediction(column, predictors[column], line++);
+                }
             }
         }
     }
@@ -142,14 +145,24 @@ final class ColumnTile {
         return union;
     }
 
-    /** {@code lineMask} is 0 if the prediction is exact, and otherwise -1. */
-    private void addPrediction(int column, int predictor, int line, long lineMask) {
+    private void copyPrediction(int column, int predictor) {
+        long[] target = words[column & 7];
+        int start = column & -8;
+        if (predictor > 0) {
+            System.arraycopy(words[(column - predictor) & 7], (column - predictor) & -8, target, start, LINE_WORDS);
+        } else {
+            // Only a column that its previous row predicts has a last byte other than 0.
+            Arrays.fill(target, start, start + LINE_WORDS, Byte.toUnsignedLong(lastBytes[column]) * LOW_BITS);
+        }
+    }
+
+    private void addPrediction(int column, int predictor, int line) {
         long[] target = words[column & 7];
         int start = column & -8;
         if (predictor == ColumnPredictors.PREVIOUS_ROW) {
             long lastByte = Byte.toUnsignedLong(lastBytes[column]);
             for (int i = 0; i < LINE_WORDS; i++) {
-                long sums = lines.words[i][line] & lineMask;
+                long sums = lines.words[i][line];
                 sums = WordBytes.addBytes(sums, sums << 8);
                 sums = WordBytes.addBytes(sums, sums << 16);
                 sums = WordBytes.addBytes(sums, sums << 32);
@@ -165,7 +178,7 @@ final class ColumnTile {
         long predictionMask = -predictor >> 31;
         for (int i = 0; i < LINE_WORDS; i++) {
             target[start + i] = WordBytes.addBytes(
-                    lines.words[i][line] & lineMask, prediction[predictionStart + i] & predictionMask);
+                    lines.words[i][line], prediction[predictionStart + i] & predictionMask);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.bullpen.state;
 
+import io.bullpen.data.ArrayPool;
 import io.bullpen.data.ByteSlice;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,19 +62,23 @@ public final class PageFile {
     }
 
     /** Returns the contents of a frozen file, and releases its pages. */
-    public synchronized ByteSlice takeBytes() {
+    public ByteSlice takeBytes() {
+        return takeBytes(ArrayPool.NONE);
+    }
+
+    private synchronized ByteSlice takeBytes(ArrayPool pool) {
         if (frozenPages.isEmpty()) {
             throw new IllegalStateException("the pages of file %d have been released".formatted(number));
         }
         length = frozenBytes;
-        byte[] bytes = new byte[length];
+        byte[] bytes = pool.resizeArray(new byte[0], 0, length);
         int offset = 0;
         for (Extent extent : frozenPages) {
             extent.page().copyBytes(0, new ByteSlice(bytes, offset, extent.length()));
             offset += extent.length();
         }
         releasePages();
-        return ByteSlice.of(bytes);
+        return new ByteSlice(bytes, 0, length);
     }
 
     /** Is {@link #takeBytes} in the form that {@link PageFileCodec#decompressPages} reads. It takes a few milliseconds per MB. */
@@ -82,7 +87,7 @@ public final class PageFile {
         byte[] pages;
         synchronized (this) {
             extents = List.copyOf(frozenPages);
-            pages = takeBytes().array();
+            pages = takeBytes(store.getArrayPool()).array();
         }
         PageFileCodec codec = new PageFileCodec();
         Map<PagedStructure, Integer> structureNumbers = new HashMap<>();
@@ -90,7 +95,9 @@ public final class PageFile {
             int structureNumber = structureNumbers.computeIfAbsent(extent.page().owner, _ -> structureNumbers.size());
             codec.addPage(structureNumber, extent.length(), extent.layout());
         }
-        return codec.compressPages(pages);
+        ByteSlice compressed = codec.compressPages(pages);
+        store.getArrayPool().releaseArray(pages);
+        return compressed;
     }
 
     /** Lets the store free the pages of a frozen file. */

@@ -32,9 +32,12 @@ final class RecordDirectory {
 
     private int wordCount;
 
-    /** Reads the words that {@code journalLog} has. */
-    RecordDirectory(StateSpace space, EntryLog journalLog) {
+    /** Reads the words that {@code journalLog} has, whose IDs are below {@code initialCapacity}. */
+    RecordDirectory(StateSpace space, EntryLog journalLog, int initialCapacity) {
         this.space = space;
+        if (initialCapacity > 0) {
+            grow(Math.min(initialCapacity, MAX_ID_COUNT) - 1);
+        }
         journal = space.stored ? new DirectoryJournal(this, journalLog) : null;
         if (journal != null) {
             journal.readWords();

@@ -37,6 +37,8 @@ public final class RecordTable extends PagedStructure {
     /** Is null in a restored table until it is opened. */
     private @Nullable RecordDirectory directory;
 
+    private int restoredCapacity;
+
     /** By page number. Number 0 is never used. */
     private @Nullable StatePage[] pages = new StatePage[2];
 
@@ -256,7 +258,7 @@ public final class RecordTable extends PagedStructure {
     void openDirectory() {
         EntryLog journal = space.openLog(name + JOURNAL_SUFFIX);
         if (directory == null) {
-            directory = new RecordDirectory(space, journal);
+            directory = new RecordDirectory(space, journal, restoredCapacity);
         }
     }
 
@@ -336,10 +338,14 @@ public final class RecordTable extends PagedStructure {
     }
 
     @Override
-    void writeFields(ByteWriter target) {}
+    void writeFields(ByteWriter target) {
+        target.writeVarint(directory == null ? restoredCapacity : directory.getCapacity());
+    }
 
     @Override
-    void readFields(ByteReader source) {}
+    void readFields(ByteReader source) {
+        restoredCapacity = source.readVarintAsInt();
+    }
 
     @Override
     FileGroup chooseFileGroup(StatePage page) {

@@ -1,12 +1,12 @@
 package io.bullpen.dataflow.step;
 
+import io.bullpen.planner.StateReuse;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Position;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
-import io.bullpen.plan.physical.Strategy;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -79,7 +79,7 @@ final class CutSchedule {
                         .keySplits()
                         .isEmpty()
                 || catalog.listRunningQueries(dataflowId, position.timeNanos()).stream()
-                        .anyMatch(query -> query.strategy() == Strategy.TIME);
+                        .anyMatch(StateReuse::slicesState);
     }
 
     boolean changesPlanAt(Position position) {

@@ -1,5 +1,6 @@
 package io.bullpen.cluster.membership;
 
+import io.bullpen.planner.StateReuse;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
@@ -12,7 +13,6 @@ import io.bullpen.data.SaturatingMath;
 import io.bullpen.dataflow.protocol.ShardMove;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.environment.Scope;
-import io.bullpen.plan.physical.Strategy;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -84,7 +84,7 @@ final class ShardMover {
     private static boolean hasSlices(Catalog catalog, DataflowEntry dataflow) {
         return !catalog.getPlan(dataflow.id()).getLatest().choices().keySplits().isEmpty()
                 || catalog.listQueries(dataflow.id()).stream()
-                        .anyMatch(entry -> entry.query().strategy() == Strategy.TIME);
+                        .anyMatch(entry -> StateReuse.slicesState(entry.query()));
     }
 
     void onStatus(NodeMessage.MoveStatus status) {

@@ -149,6 +149,25 @@ class ShardMoveTest extends ClusterFixture implements ClusterInternals {
         assertThat(getGeneration().recovery().resumption()).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumesShardsBesideAQueryThatOnlyOrdersItsOutputByTimeSlices(boolean killed) {
+        execute("CREATE QUERY named AS SELECT name, event_time FROM events WHERE name IS NOT NULL");
+        runKeys(5500);
+        List<String> before = listOwners();
+
+        if (killed) {
+            cluster.getProcess("second").kill();
+        } else {
+            cluster.stopNode("second");
+        }
+        runKeys(6000);
+
+        assertThat(listRestoredShards()).isEqualTo(killed ? listShardsOf("second", before) : List.of());
+        assertThat(listMovedShards(before)).isEqualTo(listShardsOf("second", before));
+        assertOutputEqualsReference();
+    }
+
     /** Appends events with 20 keys, so that every shard has state. */
     private void runKeys(int durationMillis) {
         for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {

@@ -1,5 +1,7 @@
 package io.bullpen.dataflow.graph.fragment;
 
+import java.util.Set;
+import java.util.Collections;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
@@ -24,6 +26,7 @@ public final class FragmentPlan {
     public static final String SOURCE = "source";
 
     private final PhysicalPlan original;
+    private final Set<String> slicedIds;
     private final int shardCount;
     private final ChannelFragments undivided;
     private final Map<String, FragmentDivider> dividersByFragment = new HashMap<>();
@@ -41,6 +44,7 @@ public final class FragmentPlan {
 
     public FragmentPlan(PhysicalPlan original, int shardCount, Division division) {
         this.original = original;
+        slicedIds = original.nodes().stream().filter(FragmentPlan::isSliced).map(PhysicalNode::id).collect(Collectors.toSet());
         this.shardCount = shardCount;
         undivided = new ChannelFragments(original, shardCount);
         Map<String, List<PhysicalNode>> consumers =
@@ -103,7 +107,10 @@ public final class FragmentPlan {
 
     /** Returns true if the shards keep state for each other, so that none can rebuild its graph alone. */
     public boolean hasSlices() {
-        return original.nodes().stream().anyMatch(FragmentPlan::isSliced);
+        // Slices that only order an output depend on nothing but their step.
+        return original.nodes().stream()
+                .filter(node -> !(node.operator() instanceof PhysicalOperator.Output))
+                .anyMatch(node -> !Collections.disjoint(node.inputIds(), slicedIds));
     }
 
     FragmentPlan withDivision(Division division) {
