@@ -41,6 +41,32 @@ Clearing the rows of an open chunk when it is sealed took the records of the opt
 On the broker, the main job at 1M events/s now takes 5.9 MB/s of checkpoints, against 7.6 MB/s in 0.3.0, in one run each. The codec is 7% to 8% of a worker's time on the options workload during a
 catch-up. Half of that is Zstandard, whose search for matches no parameter made much cheaper.
 
+## Bit planes in place of Zstandard
+
+The codec above took 4.8% of a worker on the main job and on mix 42864, and 20% on the stress case `large-state`. Half of that was Zstandard. These are the sizes, in MB, of the columns of one
+checkpoint under other codes. A *line* is 64 rows of one column, and 28% to 70% of all lines equal their prediction.
+
+| code of a line | `standard.sql` | mix 42864 | mix 42867 |
+| --- | ---: | ---: | ---: |
+| none | 51.9 | 102.3 | 230.9 |
+| order-0 entropy of each column | 13.4 | 29.1 | 26.3 |
+| Zstandard 1, across lines | 16.0 | 33.5 | 32.3 |
+| each bit plane alone, without its zero bytes | 20.4 | 40.6 | 42.7 |
+| Elias gamma, plane by plane | 16.7 | 36.0 | 36.1 |
+| **low planes whole, and the high ones only for outliers** | 16.4 | 34.4 | 33.8 |
+
+The last is also the simplest to decode. Zstandard keeps the headers of the lines and the entries that are in no matrix, which are mostly segments of windows.
+
+| the same files, on one busy core | before: MB | encoding, decoding, ms | after: MB | encoding, decoding, ms |
+| --- | ---: | --- | ---: | --- |
+| `standard.sql`, 75 MB | 27.3 | 358, 138 | 27.8 | 181, 114 |
+| mix 42864, 148 MB | 46.4 | 517, 227 | 46.9 | 299, 186 |
+| mix 42867, 301 MB | 48.0 | 760, 393 | 48.7 | 485, 337 |
+
+I had expected a factor of four, and got 1.6 to 2.0. What remains is Zstandard (27%), the choice and writing of planes (18%), the predictions (17%), the list of entries (14%) and gathering rows (13%).
+The Vector API would save about a third of that, under 1% of a worker. It was not used, because it is slow until C2 has compiled it, and a restore often runs in a new process. The transpositions and the
+choice of predictors are plain loops with one index, which C2 vectorizes. Matrices from 24 rows on, in place of 48, changed neither size nor time.
+
 ## The interval
 
 Its budget was 4 raw bytes per event, of which about 2 reached a broker. It is now 2 compressed ones, so the interval is shorter at the same load. A moved shard replays that much, so the limit first fell from 30 to 15 s.

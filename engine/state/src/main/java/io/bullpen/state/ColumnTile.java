@@ -177,8 +177,8 @@ final class ColumnTile {
         int predictionStart = (column - predictor) & -8;
         long predictionMask = -predictor >> 31;
         for (int i = 0; i < LINE_WORDS; i++) {
-            target[start + i] = WordBytes.addBytes(
-                    lines.words[i][line], prediction[predictionStart + i] & predictionMask);
+            target[start + i] =
+                    WordBytes.addBytes(lines.words[i][line], prediction[predictionStart + i] & predictionMask);
         }
     }
 }

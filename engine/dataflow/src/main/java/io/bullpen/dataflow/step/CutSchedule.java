@@ -1,12 +1,12 @@
 package io.bullpen.dataflow.step;
 
-import io.bullpen.planner.StateReuse;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Position;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.planner.StateReuse;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;

@@ -1,6 +1,5 @@
 package io.bullpen.cluster.membership;
 
-import io.bullpen.planner.StateReuse;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.Checkpoint;
 import io.bullpen.catalog.DataflowEntry;
@@ -13,6 +12,7 @@ import io.bullpen.data.SaturatingMath;
 import io.bullpen.dataflow.protocol.ShardMove;
 import io.bullpen.dataflow.protocol.TaskId;
 import io.bullpen.environment.Scope;
+import io.bullpen.planner.StateReuse;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -83,8 +83,7 @@ final class ShardMover {
     /** No shard of such a plan can be resumed, so it moves as a whole. */
     private static boolean hasSlices(Catalog catalog, DataflowEntry dataflow) {
         return !catalog.getPlan(dataflow.id()).getLatest().choices().keySplits().isEmpty()
-                || catalog.listQueries(dataflow.id()).stream()
-                        .anyMatch(entry -> StateReuse.slicesState(entry.query()));
+                || catalog.listQueries(dataflow.id()).stream().anyMatch(entry -> StateReuse.slicesState(entry.query()));
     }
 
     void onStatus(NodeMessage.MoveStatus status) {

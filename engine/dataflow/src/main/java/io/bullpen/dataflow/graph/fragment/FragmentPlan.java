@@ -1,13 +1,12 @@
 package io.bullpen.dataflow.graph.fragment;
 
-import java.util.Set;
-import java.util.Collections;
 import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.physical.Routing;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,7 +44,10 @@ public final class FragmentPlan {
 
     public FragmentPlan(PhysicalPlan original, int shardCount, Division division) {
         this.original = original;
-        slicedIds = original.nodes().stream().filter(FragmentPlan::isSliced).map(PhysicalNode::id).collect(Collectors.toSet());
+        slicedIds = original.nodes().stream()
+                .filter(FragmentPlan::isSliced)
+                .map(PhysicalNode::id)
+                .collect(Collectors.toSet());
         this.shardCount = shardCount;
         undivided = new ChannelFragments(original, shardCount);
         Map<String, List<PhysicalNode>> consumers =
