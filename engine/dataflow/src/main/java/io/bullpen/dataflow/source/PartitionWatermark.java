@@ -127,7 +127,7 @@ public final class PartitionWatermark {
      * Is {@link #applyRecord} for the records of {@link RecordClassifier#countOrdinaryRecords}, whose times start at {@code
      * firstRow}. Stops before one that may not remain a {@code ROW}, and returns the number of applied records.
      */
-    int applyPunctualRows(long firstOffset, long[] times, int firstRow, int maxCount) {
+    public int applyPunctualRows(long firstOffset, long[] times, int firstRow, int maxCount) {
         long endOffset = Math.min(nextAdvanceOffset, leadCheck.selectRange(firstOffset));
         long limitNanos = Math.min(arrivalCheck.findLimitNanos(firstOffset), leadCheck.getLimitNanos());
         int endCount = Math.clamp(Math.min(endOffset, arrivalCheck.getRangeEndOffset()) - firstOffset, 0, maxCount);

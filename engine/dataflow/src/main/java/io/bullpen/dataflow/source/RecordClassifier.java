@@ -139,13 +139,13 @@ public final class RecordClassifier {
      * Decodes the cursor's current record and some of its successors, at most {@code maxCount} in all, into the rows from
      * {@code firstRow} on. Returns their number.
      */
-    int decodeRecords(int partition, RecordCursor record, int maxCount, Vector[] columns, int firstRow) {
+    public int decodeRecords(int partition, RecordCursor record, int maxCount, Vector[] columns, int firstRow) {
         nextIndex = 0;
         return decoder.decodeRecords(partition, record, maxCount, columns, firstRow);
     }
 
     /** Classifies the cursor's current record, which is the next of the last {@link #decodeRecords} and starts in {@code row}. */
-    Kind classifyDecodedRecord(int partition, RecordCursor record, Vector[] columns, int row) {
+    public Kind classifyDecodedRecord(int partition, RecordCursor record, Vector[] columns, int row) {
         int index = nextIndex++;
         rowCount = decoder.getRowCount(index);
         if (record.getValueLength() < 0) {
@@ -182,7 +182,7 @@ public final class RecordClassifier {
      * Counts the leading decoded records, up to {@code maxCount}, of which each is a small {@code ROW} of one row, whose
      * time is not capped and whose offset follows its predecessor's. Leaves the cursor where it was.
      */
-    int countOrdinaryRecords(int partition, RecordCursor record, Vector[] columns, int firstRow, int maxCount) {
+    public int countOrdinaryRecords(int partition, RecordCursor record, Vector[] columns, int firstRow, int maxCount) {
         int validCount = hasArrays || mayHaveLateSchema(partition, record)
                 ? 0
                 : countValidRows(partition, columns, firstRow, maxCount);
@@ -200,12 +200,12 @@ public final class RecordClassifier {
     }
 
     /** Estimates the mean size of the ordinary values of the last {@link #decodeRecords}. */
-    int getMeanValueBytes() {
+    public int getMeanValueBytes() {
         return Math.min(decoder.getMeanValueBytes(), maxOrdinaryBytes);
     }
 
     /** Excludes the next {@code count} decoded records from {@link #classifyDecodedRecord}. */
-    void skipRecords(int count) {
+    public void skipRecords(int count) {
         nextIndex += count;
     }
 

@@ -135,7 +135,7 @@ public final class RowChunk {
     }
 
     /** Copies a decoded row to index {@link #getRowCount}, because rows before it were not accepted. */
-    void moveRow(int row) {
+    public void moveRow(int row) {
         for (Vector column : columns) {
             column.setMark(rowCount, column.getMark(row));
             column.setWide(rowCount, column.getHighWord(row), column.getWords()[row]);
@@ -173,7 +173,7 @@ public final class RowChunk {
     }
 
     /** Is {@link #acceptRow} for {@code count} rows with consecutive sequences. */
-    void acceptRows(int count, long firstSequence, int rowBytes) {
+    public void acceptRows(int count, long firstSequence, int rowBytes) {
         long[] timeWords = times.getWords();
         long[] sequenceWords = sequences.getWords();
         long minNanos = minTimeNanos;

@@ -97,7 +97,7 @@ final class SegmentScan {
         RecordCursor record = fetched.records();
         while (record.advance() && record.getOffset() < endOffset) {
             nextOffset = record.getOffset();
-            if (!consumeRecord(record)) {
+            if (!consumeRun(record)) {
                 return false;
             }
         }
@@ -119,16 +119,70 @@ final class SegmentScan {
                 error);
     }
 
-    /** Returns false if the scan ends before {@code record}. */
-    private boolean consumeRecord(RecordCursor record) {
+    /** Consumes {@code record} and the successors that are decoded with it. Returns false if the scan ends before one of them. */
+    private boolean consumeRun(RecordCursor record) {
         noteStart();
-        if ((hasStarted && watermark.getNanos() > segment.times().lastNanos()) || isOutputComplete) {
+        if (hasPassedTimes() || isOutputComplete) {
             return false;
         }
         Vector[] columns = stagedChunk == null ? batch.getColumns() : stagedChunk.beginStaging(batch);
         int firstRow = stagedChunk == null ? batch.getRowCount() : 0;
+        int count = classifier.decodeRecords(partition, record, computeMaxRunLength(record), columns, firstRow);
+        for (int index = addOrdinaryRows(record, count - 1); index < count; index++) {
+            nextOffset = Math.min(record.getOffset(), segment.offsets().end());
+            if (nextOffset == segment.offsets().end()
+                    || hasPassedTimes()
+                    || !consumeRecord(record, columns, firstRow + index)) {
+                return false;
+            }
+            var _ = index + 1 < count && record.advance();
+        }
+        flushIfFull();
+        return true;
+    }
+
+    private int computeMaxRunLength(RecordCursor record) {
+        if (!hasStarted || stagedChunk != null) {
+            return 1;
+        }
+        return Math.clamp(
+                Math.min(segment.offsets().end() - nextOffset, BATCH_BYTES / Math.max(1, record.getValueLength())),
+                1,
+                BATCH_ROWS - batch.getRowCount());
+    }
+
+    private boolean hasPassedTimes() {
+        return hasStarted && watermark.getNanos() > segment.times().lastNanos();
+    }
+
+    /** Adds up to {@code maxCount} leading records to which no special rule applies. Returns their number, and leaves the cursor after them. */
+    private int addOrdinaryRows(RecordCursor record, int maxCount) {
+        if (maxCount == 0) {
+            return 0;
+        }
+        int firstRow = batch.getRowCount();
+        int ordinaryCount = classifier.countOrdinaryRecords(partition, record, batch.getColumns(), firstRow, maxCount);
+        long[] times = batch.getColumns()[table.timeColumnIndex()].getWords();
+        int containedCount = 0;
+        while (containedCount < ordinaryCount && segment.times().contains(times[firstRow + containedCount])) {
+            containedCount++;
+        }
+        int count = watermark.applyPunctualRows(record.getOffset(), times, firstRow, containedCount);
+        if (count > 0) {
+            for (int row = firstRow; row < firstRow + count; row++) {
+                includeTime(times[row]);
+            }
+            batch.acceptRows(count, sequences.toSequence(partition, record.getOffset()), classifier.getMeanValueBytes());
+            classifier.skipRecords(count);
+            record.advanceTo(record.getOffset() + count);
+        }
+        return count;
+    }
+
+    /** Returns false if {@code record}, which is decoded from {@code firstRow} on, needs a decision of the coordinator. */
+    private boolean consumeRecord(RecordCursor record, Vector[] columns, int firstRow) {
         RecordClassifier.Kind kind = watermark.applyRecord(
-                classifier.classifyRecord(partition, record, columns, firstRow), record, classifier);
+                classifier.classifyDecodedRecord(partition, record, columns, firstRow), record, classifier);
         if (kind == RecordClassifier.Kind.ROW && hasStarted) {
             addRows(record, columns[table.timeColumnIndex()].getWords(), firstRow);
         }
@@ -150,17 +204,27 @@ final class SegmentScan {
         int rowCount = classifier.getRowCount();
         for (int row = 0; row < rowCount; row++) {
             long timeNanos = times[firstRow + row];
-            minTimeNanos = Math.min(minTimeNanos, timeNanos);
-            maxTimeNanos = Math.max(maxTimeNanos, timeNanos);
+            includeTime(timeNanos);
             if (segment.times().contains(timeNanos)) {
                 if (stagedChunk != null) {
+                    flushIfFull();
                     batch.copyRow(stagedChunk, row);
+                } else if (firstRow > batch.getRowCount()) {
+                    batch.moveRow(firstRow);
                 }
                 batch.acceptRow(timeNanos, sequence + row, record.getValueLength() / rowCount);
-                if (batch.getRowCount() == BATCH_ROWS || batch.getByteCount() >= BATCH_BYTES) {
-                    flushBatch();
-                }
             }
+        }
+    }
+
+    private void includeTime(long timeNanos) {
+        minTimeNanos = Math.min(minTimeNanos, timeNanos);
+        maxTimeNanos = Math.max(maxTimeNanos, timeNanos);
+    }
+
+    private void flushIfFull() {
+        if (batch.getRowCount() == BATCH_ROWS || batch.getByteCount() >= BATCH_BYTES) {
+            flushBatch();
         }
     }
 
