@@ -33,6 +33,7 @@ Wrong at first:
 
 - Summing the samples cost 4.5 to 5% of a worker during a backlog, where every step is late. It now looks at 16 candidates, twice a second.
 - Five equal queries on a million keys end their windows one after another, so each seemed to be the only costly one, and four were isolated for no gain. A small dataflow now needs a longer overload.
+- At the end of a minute, 16 of the standard queries took 91% of a late step's first 0.4 s, and were isolated from a worker that had just been promoted. Only a single query is now isolated that early.
 - A resumed query joined any dataflow that had not passed its start, and so that of another isolated query.
 - The steps of a catch-up dataflow grew sixteenfold after a quick one. A quadratic join then took over 10 s per step, a `DROP` waited for three of them, and the query reached the limit of pairs. They now double, and shrink by the clock.
 - The simulation lost a row when a query was stopped in an empty step at its last checkpoint: the next graph saved its discarded state over the copy from the checkpoint.
@@ -86,5 +87,5 @@ In the six saturated runs of the main job and the mixes in that entry, no query 
 | has not kept up since its start | 3 s | 90% |
 
 It must also take ten times as long as the mean of the others. Up to eight queries that share such an operator are isolated together, and so are several that together take 90%.
-Unless ten times as many queries remain, one needs 90% for 1 s, and several for 3 s.
+Queries that share an operator need its share for 1 s, and several others for 3 s. Unless ten times as many queries remain, a single one needs 90% for 1 s.
 A query that has been replaced or has merged since the last checkpoint is isolated only after 3 s, and with a restart of the dataflow.

@@ -28,7 +28,7 @@ final class OverloadDetector {
     private static final int MAX_OVERLOAD_SAMPLE_COUNT = 1000;
 
     private static final int MAX_WINDOW_SAMPLE_COUNT = 300;
-    private static final int SMALL_DATAFLOW_SAMPLE_COUNT = 90;
+    private static final int MIN_CONFIRMING_SAMPLE_COUNT = 90;
     private static final int SAMPLES_PER_DECISION = 5;
 
     /** Replaces that once the window is full, as it always is during a backlog. */
@@ -149,12 +149,11 @@ final class OverloadDetector {
             chosen.addAll(candidate);
             double savedCount = sumSamples(countsByQueries, chosen);
             int otherCount = stoppableIds.size() - chosen.size();
-            // Equal queries end their windows one after another, so each of a few seems to be the only costly one for a
-            // while.
+            // Queries end their windows one after another, so any few of them seem to be the costly ones for a while.
             boolean isSmallMinority = otherCount >= MIN_COST_RATIO * chosen.size();
             if (otherCount > 0
-                    && (isSmallMinority
-                            || window.size() >= (alone ? SMALL_DATAFLOW_SAMPLE_COUNT : MAX_WINDOW_SAMPLE_COUNT))
+                    && ((isSmallMinority && chosen.size() == 1)
+                            || window.size() >= (alone ? MIN_CONFIRMING_SAMPLE_COUNT : MAX_WINDOW_SAMPLE_COUNT))
                     && savedCount
                             >= totalCount
                                     * (alone && keptUp && isSmallMinority ? MIN_SHARE_OF_ONE : MIN_SHARE_OF_SEVERAL)

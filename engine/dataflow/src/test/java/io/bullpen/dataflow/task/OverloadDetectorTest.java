@@ -34,6 +34,7 @@ class OverloadDetectorTest implements OverloadDetector.Candidates {
 
         assertThat(runLateStep(index -> List.of(index % 4 == 0 ? List.of(index % 300) : List.of(7, 8))))
                 .containsExactly(7, 8);
+        assertThat(sampleCount).isGreaterThan(2 * LATE_SAMPLE_COUNT);
     }
 
     @Test
@@ -80,6 +81,14 @@ class OverloadDetectorTest implements OverloadDetector.Candidates {
     }
 
     @Test
+    void blamesNoGroupOfQueriesWhoseWindowsEndTogether() {
+        runTimelySteps();
+
+        assertThat(runLateStep(index -> List.of(List.of(index < 150 ? index % 16 : index % 300))))
+                .isEmpty();
+    }
+
+    @Test
     void requiresMoreOfATaskThatHasNeverKeptUp() {
         assertThat(runLateStep(index -> List.of(List.of(7), List.of(index % 300))))
                 .isEmpty();
@@ -108,7 +117,7 @@ class OverloadDetectorTest implements OverloadDetector.Candidates {
     }
 
     private void runTimelySteps() {
-        while (step < 30) {
+        for (int count = 0; count < 30; count++) {
             detector.onStepStart(++step, /* backlogged= */ false);
             assertThat(detector.addSample(List.of(List.of(7)), this, Set.of())).isEmpty();
             detector.onStepsFinished(step, /* hadRows= */ true);
