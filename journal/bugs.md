@@ -275,6 +275,10 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N234 | a new query skips future records that a dropped query had read | fixed | `ReplayedFeedTest.readsTheFutureRecordsThatADroppedQueryHadPassed` | [N234-mark-ignores-clock-lead](bugs/N234-mark-ignores-clock-lead.md) |
 | N235 | An error in a LOCF value does not remove its row from later operators | fixed for new queries | `WindowExamplesTest.removesARowWhoseCarriedValueIsAnErrorFromALaterWindow` | [N235-carried-error-not-filtered](bugs/N235-carried-error-not-filtered.md) |
 | N267 | A join yields only between two event times | open | none | [N267-join-yields-between-times](bugs/N267-join-yields-between-times.md) |
+| N299 | Ordinary queries are isolated when their windows end together | fixed | `OverloadDetectorTest.blamesNoGroupOfQueriesWhoseWindowsEndTogether` | [query-isolation](query-isolation.md#finding-the-query) |
+| N310 | A restored backup lacks rows of a failed or isolated query | fixed | `BackupTest.writesAllRowsOfAFailedQueryFromTheCheckpointOn` | [N310-restore-skips-rows](bugs/N310-restore-skips-rows.md) |
+| N310a | A backup that was taken during a suspension stalls its dataflow after the restore | fixed | `BackupTest.continuesQueriesThatWereChangingDuringTheBackup`, seed 16 | [N310-restore-skips-rows](bugs/N310-restore-skips-rows.md) |
+| N310b | A restored query that was merging begins later than the printed time | fixed | the same test, seeds 78 and 88 | [N310-restore-skips-rows](bugs/N310-restore-skips-rows.md) |
 | L1 | A query that is suspended after two pending replacements resumes with a gap | fixed | `QuerySuccessionTest.resumesAtTheSuspensionAfterTwoPendingReplacements` | [L1-gap-after-two-pending-replacements](bugs/L1-gap-after-two-pending-replacements.md) |
 | L2 | Further faults of replacements, merges and side-output ownership | fixed | see F19 and L2a; `StandbyTest.restartsTheSuccessorForAColumnThatIsAddedDuringItsTakeover` | [L2-lifecycle-leads](bugs/L2-lifecycle-leads.md) |
 | L2a | Merges during a purge, a failed primary, and saved state from two dataflows | fixed | `DataflowMergeTest.readsTheSavedStateThatWasWrittenLastWhateverItsGeneration` | [L2a-merges-between-removals-and-saves](bugs/L2a-merges-between-removals-and-saves.md) |

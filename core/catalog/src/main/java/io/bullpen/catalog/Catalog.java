@@ -346,6 +346,14 @@ public record Catalog(
         return dataflow == null ? List.of() : dataflow.merges();
     }
 
+    /** Returns the time from which its dataflow computes {@code entry} after a recovery at {@code checkpointNanos}. That of a merging query is its merge. */
+    public long findRecoveryNanos(QueryEntry entry, long checkpointNanos) {
+        return listMerges(entry.dataflowId()).stream()
+                .filter(merge -> merge.sourceId() == entry.query().cohort())
+                .mapToLong(Merge::timeNanos)
+                .reduce(checkpointNanos, Math::max);
+    }
+
     /** Returns the queries in the plan of a dataflow at {@code timeNanos}. */
     public List<StandingQuery> listRunningQueries(int dataflowId, long timeNanos) {
         return listAssignedQueries(dataflowId, timeNanos).stream()

@@ -107,6 +107,9 @@ final class CatalogBuilder {
                     failures.add(failure);
                 }
             }
+            case CatalogChange.ResetFailurePositions(String topic) ->
+                failures.replaceAll(failure ->
+                        failure.topic().equals(topic) && !failure.topicDeleted() ? failure.resetPositions() : failure);
             case HistoryEntry entry -> history = entry.appendTo(history);
             case PlanEntry entry -> plans.put(entry.dataflowId(), entry);
             case CatalogChange.AdvanceWatermarks(String table, List<SourcePoint> points, Long idleDelayNanos) ->

@@ -22,6 +22,7 @@ public sealed interface CatalogChange
                 CatalogChange.RemoveRole,
                 SourceGap,
                 QueryFailure,
+                CatalogChange.ResetFailurePositions,
                 HistoryEntry,
                 IndexEntry,
                 JarEntry,
@@ -165,6 +166,10 @@ public sealed interface CatalogChange
     /** Removes a view or a function that nothing uses. */
     @Stored("RemoveDefinition")
     record RemoveDefinition(@Stored("name") String name) implements CatalogChange {}
+
+    /** Records that {@code topic} is empty, so that no version skips the rows that its query had committed when it failed. */
+    @Stored("ResetFailurePositions")
+    record ResetFailurePositions(@Stored("topic") String topic) implements CatalogChange {}
 
     /** Removes an index. */
     @Stored("RemoveIndex")

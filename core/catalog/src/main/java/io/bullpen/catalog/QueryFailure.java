@@ -84,48 +84,36 @@ public record QueryFailure(
     }
 
     public QueryFailure markTopicDeleted() {
-        return new QueryFailure(
-                topic,
-                reason,
-                startNanos,
-                lastVersionId,
-                /* topicDeleted= */ true,
-                positions,
-                plannedEndNanos,
-                intermediateEnds,
-                reported,
-                followsDrop,
-                stalledWriterIds);
+        return copyWith(/* newTopicDeleted= */ true, positions, reported, stalledWriterIds);
     }
 
     public QueryFailure markReported() {
-        return new QueryFailure(
-                topic,
-                reason,
-                startNanos,
-                lastVersionId,
-                topicDeleted,
-                positions,
-                plannedEndNanos,
-                intermediateEnds,
-                /* reported= */ true,
-                followsDrop,
-                stalledWriterIds);
+        return copyWith(topicDeleted, positions, /* newReported= */ true, stalledWriterIds);
     }
 
     public QueryFailure withStalledWriters(List<String> writerIds) {
+        return copyWith(topicDeleted, positions, reported, writerIds);
+    }
+
+    QueryFailure resetPositions() {
+        return copyWith(
+                topicDeleted, Collections.nCopies(positions.size(), Position.BEGINNING), reported, stalledWriterIds);
+    }
+
+    private QueryFailure copyWith(
+            boolean newTopicDeleted, List<Position> newPositions, boolean newReported, List<String> newWriterIds) {
         return new QueryFailure(
                 topic,
                 reason,
                 startNanos,
                 lastVersionId,
-                topicDeleted,
-                positions,
+                newTopicDeleted,
+                newPositions,
                 plannedEndNanos,
                 intermediateEnds,
-                reported,
+                newReported,
                 followsDrop,
-                writerIds);
+                newWriterIds);
     }
 
     /** Returns true if the leader must complete the output, because no statement can name the dropped query. */

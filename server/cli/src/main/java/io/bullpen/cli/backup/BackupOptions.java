@@ -17,8 +17,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -69,17 +71,18 @@ final class BackupOptions {
     /** Prints, for each group of queries that run together, the event time of their state in {@code backup}. */
     static void printStarts(PrintWriter output, Backup backup) {
         for (DataflowEntry dataflow : backup.catalog().dataflows().values()) {
-            long queryCount = backup.catalog().listQueries(dataflow.id()).stream()
+            backup.catalog().listQueries(dataflow.id()).stream()
                     .filter(entry -> entry.isCurrent())
-                    .count();
-            if (queryCount > 0) {
-                output.printf(
-                        "  %d %s on %s from %s%n",
-                        queryCount,
-                        queryCount == 1 ? "query" : "queries",
-                        String.join(", ", dataflow.listTables()),
-                        ValueText.formatStart(BackupRestorer.getStartNanos(dataflow)));
-            }
+                    .collect(Collectors.groupingBy(
+                            entry -> BackupRestorer.getStartNanos(backup.catalog(), entry),
+                            TreeMap::new,
+                            Collectors.counting()))
+                    .forEach((startNanos, queryCount) -> output.printf(
+                            "  %d %s on %s from %s%n",
+                            queryCount,
+                            queryCount == 1 ? "query" : "queries",
+                            String.join(", ", dataflow.listTables()),
+                            ValueText.formatStart(startNanos)));
         }
     }
 

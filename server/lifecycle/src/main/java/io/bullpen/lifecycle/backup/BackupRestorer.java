@@ -80,9 +80,11 @@ public final class BackupRestorer {
                         .thenApply(_ -> backup));
     }
 
-    /** Returns the event time from which the queries of {@code dataflow} write their results after a restore. */
-    public static long getStartNanos(DataflowEntry dataflow) {
-        return CatalogCopy.getStart(dataflow).position().timeNanos();
+    /** Returns the event time from which {@code entry} writes its results after a restore of {@code catalog}. */
+    public static long getStartNanos(Catalog catalog, QueryEntry entry) {
+        DataflowEntry dataflow = Objects.requireNonNull(catalog.dataflows().get(entry.dataflowId()));
+        return catalog.findRecoveryNanos(
+                entry, CatalogCopy.getStart(dataflow).position().timeNanos());
     }
 
     private CompletableFuture<Backup> readBackup() {
@@ -165,10 +167,10 @@ public final class BackupRestorer {
                     for (int index = 0; index < entries.size(); index++) {
                         QueryEntry entry = entries.get(index);
                         if (!written.get(index)) {
-                            long startNanos = getStartNanos(
-                                    Objects.requireNonNull(catalog.dataflows().get(entry.dataflowId())));
+                            long startNanos = getStartNanos(catalog, entry);
                             changes.add(entry.applyEvent(new Event.TakeOutput(
                                     Math.max(entry.outputStartNanos(), Math.min(startNanos, entry.endNanos())))));
+                            changes.add(new CatalogChange.ResetFailurePositions(entry.topic()));
                         } else if (!repeatsResults) {
                             throw refuseRestore(
                                     "topic \"%s\" has records, which the restored query could write again; delete it, or pass --repeat-results"
@@ -176,8 +178,18 @@ public final class BackupRestorer {
                         }
                     }
                     return OutputTopics.createMissingTopics(log, namespace, catalog)
+                            .thenCompose(_ -> createStateTopics(entries))
                             .thenApply(_ -> catalog.apply(changes));
                 });
+    }
+
+    /** A version that ends after the checkpoint has yet to save its state, so the backup has no file that would create its topic. */
+    private CompletableFuture<?> createStateTopics(List<QueryEntry> entries) {
+        return Futures.collectAll(entries.stream()
+                .filter(entry -> entry.transfer().savedAtEnd())
+                .map(entry -> SystemTopics.createCheckpointTopic(
+                        log, namespace, entry.query().id()))
+                .toList());
     }
 
     private CompletableFuture<Boolean> hasResults(QueryEntry entry) {

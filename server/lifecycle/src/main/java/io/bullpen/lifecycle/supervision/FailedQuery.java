@@ -3,7 +3,6 @@ package io.bullpen.lifecycle.supervision;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.Generation;
-import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.QueryLineage;
@@ -102,10 +101,10 @@ record FailedQuery(
 
     /** The source of a merge has committed its output up to the merge. */
     private long findCutNanos(Catalog catalog, QueryEntry entry) {
-        return catalog.listMerges(dataflowId).stream()
-                .filter(merge -> merge.sourceId() == entry.query().cohort())
-                .mapToLong(Merge::timeNanos)
-                .reduce(Math.max(recovery.checkpoint().position().timeNanos(), entry.getEntryNanos()), Math::max);
+        return Math.max(
+                catalog.findRecoveryNanos(
+                        entry, recovery.checkpoint().position().timeNanos()),
+                entry.getEntryNanos());
     }
 
     private QueryFailure describeFailure(Catalog catalog, QueryEntry first, List<QueryEntry> unfinished) {

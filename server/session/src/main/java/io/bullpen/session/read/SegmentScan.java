@@ -172,7 +172,8 @@ final class SegmentScan {
             for (int row = firstRow; row < firstRow + count; row++) {
                 includeTime(times[row]);
             }
-            batch.acceptRows(count, sequences.toSequence(partition, record.getOffset()), classifier.getMeanValueBytes());
+            batch.acceptRows(
+                    count, sequences.toSequence(partition, record.getOffset()), classifier.getMeanValueBytes());
             classifier.skipRecords(count);
             record.advanceTo(record.getOffset() + count);
         }

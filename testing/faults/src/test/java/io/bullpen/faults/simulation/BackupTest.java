@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bullpen.catalog.Backup;
 import io.bullpen.catalog.Namespace;
+import io.bullpen.data.QueryException;
 import io.bullpen.dataflow.checkpoint.CheckpointStorage;
 import io.bullpen.environment.BlobStore;
 import io.bullpen.environment.Scope;
@@ -16,9 +17,12 @@ import io.bullpen.simulation.SimulatedProcess;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest extends ClusterFixture implements ClusterInternals {
@@ -82,6 +86,86 @@ class BackupTest extends ClusterFixture implements ClusterInternals {
         runEvents(20_000);
         List.of("totals", "history").forEach(this::assertOutputIsCurrent);
         assertOutputEqualsReference();
+    }
+
+    /** The query has committed beyond the checkpoint at which it failed, but only to the topic that is lost. */
+    @Test
+    void writesAllRowsOfAFailedQueryFromTheCheckpointOn() {
+        startQueries(false);
+        execute("ALTER TABLE events SET ('checkpoint-interval' = '1 h')");
+        runEvents(4000);
+        log.setWritable("bullpen.results.totals", false);
+        runEvents(5000);
+        assertThat(getState("totals")).isEqualTo("failed");
+        writeBackup();
+        log.setWritable("bullpen.results.totals", true);
+
+        replaceCluster(false, "bullpen.");
+        restoreBackup(false);
+        runEvents(5000);
+        execute("ALTER QUERY totals RESUME");
+        runEvents(15_000);
+        assertOutputIsCurrent("totals");
+        assertOutputEqualsReference();
+    }
+
+    /** Each seed takes the backup at another point of random replacements, suspensions, resumptions and failovers. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void continuesQueriesThatWereChangingDuringTheBackup(int seed) {
+        random.setSeed(seed * 1_000_003L);
+        startQueries(seed % 2 == 0);
+        List<String> definitions = List.of(
+                COUNTS,
+                COUNTS.replace("COUNT(*)", "SUM(CHAR_LENGTH(name))"),
+                WINDOWS,
+                WINDOWS.replace("'5'", "'2'"),
+                "SELECT name, COUNT(*) AS total FROM events GROUP BY name EMIT CHANGES EVERY INTERVAL '2' SECOND");
+        int backupIndex = random.nextInt(2, 10);
+        CompletableFuture<Backup> backup = null;
+        for (int index = 0; index <= backupIndex + 2; index++) {
+            String name = List.of("totals", "windows", "added").get(random.nextInt(3));
+            String create = "CREATE OR REPLACE QUERY " + name;
+            String sql = " AS " + definitions.get(random.nextInt(definitions.size()));
+            String statement = switch (random.nextInt(7)) {
+                case 0, 1 -> create + " WITH ('max-state' = '1 kB')" + sql;
+                case 2, 3 -> "ALTER QUERY %s RESUME WITH ('max-state' = 'unlimited')".formatted(name);
+                case 4 -> "CREATE QUERY added WITH ('start' = 'earliest')" + sql;
+                default -> create + sql;
+            };
+            tryExecute(statement);
+            runEvents(100 * random.nextInt(25));
+            if (index == backupIndex) {
+                backup = startAction((from, to, scope) -> new BackupWriter(from, to, scope).writeBackup());
+            }
+        }
+        runEvents(3000);
+        simulator.awaitResult(backup);
+
+        replaceCluster(false, "bullpen.");
+        restoreBackup(false);
+        for (int round = 0; round < 2; round++) {
+            runEvents(8000);
+            for (String name : List.of("totals", "windows", "added")) {
+                tryExecute("ALTER QUERY %s RESUME WITH ('max-state' = 'unlimited')".formatted(name));
+            }
+        }
+        runEvents(12_000);
+        assertOutputEqualsReference();
+    }
+
+    private static IntStream listSeeds() {
+        // Seed 16 has a suspension whose state is not saved yet, and 78 and 88 have a merge.
+        return IntStream.concat(IntStream.of(16, 78, 88), IntStream.range(0, Integer.getInteger("seedCount", 4)));
+    }
+
+    /** A random statement can be invalid in the query's current state. */
+    private void tryExecute(String statement) {
+        try {
+            execute(statement);
+        } catch (CompletionException refusal) {
+            assertThat(refusal).hasCauseInstanceOf(QueryException.class);
+        }
     }
 
     @Test
