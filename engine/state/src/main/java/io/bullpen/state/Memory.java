@@ -100,8 +100,13 @@ public final class Memory {
 
     /** Loads the cache line at {@code offset} from each address, in a loop so short that many cache misses overlap. */
     public static void prefetch(long[] addresses, int count, int offset) {
+        prefetch(addresses, 0, count, offset);
+    }
+
+    /** Is {@link #prefetch(long[], int, int)} for the addresses from index {@code start} to before {@code end}. */
+    public static void prefetch(long[] addresses, int start, int end, int offset) {
         long bits = 0;
-        for (int i = 0; i < count; i++) {
+        for (int i = start; i < end; i++) {
             bits += getLong(addresses[i] + offset);
         }
         consumeBits(bits);

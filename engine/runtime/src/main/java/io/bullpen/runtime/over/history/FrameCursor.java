@@ -1,5 +1,7 @@
 package io.bullpen.runtime.over.history;
 
+import static io.bullpen.runtime.over.block.RowSelection.BLOCK_RUNS;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import static io.bullpen.runtime.over.history.ChunkLog.CHUNK_ROWS;
 
 import io.bullpen.runtime.BufferPool;
@@ -79,40 +81,27 @@ public abstract class FrameCursor {
         long[] pieceRows = {};
     }
 
-    /** The runs that read the history, while the frames advance. The arrays have an element for each. */
+    /** The runs of one block that read the history, while the frames advance. The arrays have an element for each. */
     static final class Walk {
         final ChunkLog.Batch batch = new ChunkLog.Batch();
-        int[] runs = {};
-        int[] tileRuns = {};
-        int[] chunkPositions = {};
-        long[] chunkRows = {};
-        int[] rowSizes = {};
+        final int[] runs = new int[BLOCK_RUNS];
+        final int[] tileRuns = new int[BLOCK_RUNS];
+        final int[] chunkPositions = new int[BLOCK_RUNS];
+        final long[] chunkRows = new long[BLOCK_RUNS];
+        final int[] rowSizes = new int[BLOCK_RUNS];
 
         /** The rows of the chunk that are in the lane, and have not left. */
-        long[] remainingBits = {};
+        final long[] remainingBits = new long[BLOCK_RUNS];
+
+        /** Has two elements per run, which are to be loaded in one short loop. */
+        final long[] addresses = new long[2 * BLOCK_RUNS];
 
         /** For a RANGE frame, the time of each leaving row. For each row, the start of its frame, and the rows that have left by then. */
         long[] times = {};
 
         long[] frameStarts = {};
         long[] leftCounts = {};
-
-        /** Has two elements per run, which are to be loaded in one short loop. */
-        long[] addresses = {};
-
-        Walk reserveRuns(int runCount) {
-            if (runCount >= runs.length) {
-                int length = runCount + runCount / 2 + 1;
-                runs = new int[length];
-                tileRuns = new int[length];
-                chunkPositions = new int[length];
-                chunkRows = new long[length];
-                rowSizes = new int[length];
-                remainingBits = new long[length];
-                addresses = new long[2 * length];
-            }
-            return this;
-        }
+        int[] unsharedRuns = {};
     }
 
     FrameCursor(Source source) {
@@ -240,7 +229,7 @@ public abstract class FrameCursor {
             advancedTileNumber = rows.getTile().getNumber();
             RowSelection selection = rows.readSelection();
             findSlotRecords(selection, frames);
-            slideFrames(selection, frames, walkBuffer.get().reserveRuns(selection.getRunCount()));
+            slideFrames(selection, frames, walkBuffer.get());
             scratchBorrower.returnBuffers();
         }
         return frames;
@@ -291,6 +280,7 @@ public abstract class FrameCursor {
         int runCount = selection.getRunCount();
         int[] tileRuns = selection.getTileRuns();
         frames.slotRecords = LongArrays.grow(frames.slotRecords, runCount, 0);
+        frames.previousSlots = LongArrays.grow(frames.previousSlots, runCount, 0);
         long[] slotRecords = frames.slotRecords;
         long[] tileSlotRecords = records.slotRecords;
         for (int run = 0; run < runCount; run++) {
@@ -299,20 +289,18 @@ public abstract class FrameCursor {
         frames.resetRuns.clear();
     }
 
-    /** Fills {@code frames.previousSlots}. A key with rings has no position, and its size only if every tile has stored that. */
-    final void loadSlots(RowSelection selection, Frames frames) {
-        int runCount = selection.getRunCount();
+    /** Fills a block of {@code frames.previousSlots}. A key with rings has no position, and its size only if every tile has stored that. */
+    final void loadSlots(RowSelection selection, int firstRun, int endRun, Frames frames) {
         int[] tileRuns = selection.getTileRuns();
-        frames.previousSlots = LongArrays.grow(frames.previousSlots, runCount, 0);
         long[] slotRecords = frames.slotRecords;
         long[] slots = frames.previousSlots;
         long signBits = 0;
-        for (int run = 0; run < runCount; run++) {
+        for (int run = firstRun; run < endRun; run++) {
             long slot = Memory.getLong(slotRecords[run] + slotOffset);
             slots[run] = slot;
             signBits |= slot | (slot - 1);
         }
-        for (int run = 0; signBits < 0 && run < runCount; run++) {
+        for (int run = firstRun; signBits < 0 && run < endRun; run++) {
             if (slots[run] == 0) {
                 slots[run] = toSlot(0, records.runPositions[tileRuns[run]]);
             } else if (slots[run] == SlotTable.UNKNOWN) {
@@ -346,7 +334,9 @@ public abstract class FrameCursor {
         mask.clear();
         int[] tileStarts = allRows.getTile().getStarts();
         int[] tileRuns = selection.getTileRuns();
-        int[] unsharedRuns = walkBuffer.get().reserveRuns(selection.getRunCount()).tileRuns;
+        Walk walk = walkBuffer.get();
+        walk.unsharedRuns = IntArrays.grow(walk.unsharedRuns, selection.getRunCount(), 0);
+        int[] unsharedRuns = walk.unsharedRuns;
         int count = 0;
         for (int run = 0, runCount = selection.getRunCount(); run < runCount; run++) {
             long difference = Memory.getLong(records.slotRecords[tileRuns[run]] + slotOffset) - SHARED;

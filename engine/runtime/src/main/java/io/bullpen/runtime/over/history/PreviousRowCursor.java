@@ -1,5 +1,6 @@
 package io.bullpen.runtime.over.history;
 
+import static io.bullpen.runtime.over.block.RowSelection.BLOCK_RUNS;
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.over.block.RowSelection;
 import io.bullpen.runtime.over.block.ValueArray;
@@ -59,34 +60,39 @@ public final class PreviousRowCursor extends RowsCursor {
 
     @Override
     void slideFrames(RowSelection selection, Frames frames, Walk walk) {
-        loadSlots(selection, frames);
         PreviousValues previous = previousBuffer.get();
         previous.uncachedRuns.clear();
-        int count = loadPreviousValues(selection, frames, walk, previous);
-        int ringRunCount = previous.uncachedRuns.size();
-        previous.uncachedRuns.addElements(ringRunCount, walk.runs, 0, count);
-        loadFirstChunks(walk, count);
-        frames.leavingRows = LongArrays.grow(frames.leavingRows, ringRunCount + count, 0);
-        for (int index = 0; index < ringRunCount; index++) {
-            frames.leavingRows[index] = rings.findRow(previous.uncachedRuns.getInt(index), 1);
+        previous.wordsByRun = LongArrays.grow(previous.wordsByRun, selection.getRunCount(), 0);
+        frames.leavingRows = LongArrays.grow(frames.leavingRows, selection.getRunCount(), 0);
+        for (int start = 0; start < selection.getRunCount(); start += BLOCK_RUNS) {
+            int end = Math.min(start + BLOCK_RUNS, selection.getRunCount());
+            loadSlots(selection, start, end, frames);
+            int count = loadPreviousValues(selection, start, end, frames, walk);
+            loadFirstChunks(walk, count);
+            for (int index = 0; index < count; index++) {
+                addUncachedRun(frames, walk.runs[index], findNextRow(walk, index));
+            }
+            storeLastRows(selection, start, end, frames.slotRecords);
         }
-        for (int index = 0; index < count; index++) {
-            frames.leavingRows[ringRunCount + index] = findNextRow(walk, index);
-        }
-        storeLastRows(selection, frames.slotRecords);
     }
 
-    /** Lists the uncached runs with rings in {@code previous}, and those with chunks in {@code walk}. Returns the count of the latter. */
-    private int loadPreviousValues(RowSelection selection, Frames frames, Walk walk, PreviousValues previous) {
-        previous.wordsByRun = LongArrays.grow(previous.wordsByRun, selection.getRunCount(), 0);
+    private void addUncachedRun(Frames frames, int run, long previousRow) {
+        IntArrayList uncachedRuns = previousBuffer.get().uncachedRuns;
+        frames.leavingRows[uncachedRuns.size()] = previousRow;
+        uncachedRuns.add(run);
+    }
+
+    /** Adds the uncached runs with rings, and lists those with chunks in {@code walk}. Returns the count of the latter. */
+    private int loadPreviousValues(RowSelection selection, int firstRun, int endRun, Frames frames, Walk walk) {
+        PreviousValues previous = previousBuffer.get();
         int count = 0;
-        for (int run = 0, runCount = selection.getRunCount(); run < runCount; run++) {
+        for (int run = firstRun; run < endRun; run++) {
             long slot = frames.previousSlots[run];
             long word = Memory.getLong(frames.slotRecords[run] + valueOffset);
             previous.wordsByRun[run] = getSize(slot) == 0 ? ValueArray.NULL_WORD : word;
             if (word == SlotTable.UNKNOWN && getSize(slot) > 0) {
                 if (rings.hasRing(run)) {
-                    previous.uncachedRuns.add(run);
+                    addUncachedRun(frames, run, rings.findRow(run, 1));
                     continue;
                 }
                 walk.runs[count] = run;
@@ -97,12 +103,12 @@ public final class PreviousRowCursor extends RowsCursor {
         return count;
     }
 
-    private void storeLastRows(RowSelection selection, long[] slotRecords) {
+    private void storeLastRows(RowSelection selection, int firstRun, int endRun, long[] slotRecords) {
         int[] starts = selection.getStarts();
         int[] tileRuns = selection.getTileRuns();
         int[] tileRows = selection.getTileRows();
         ValueArray entering = values.get();
-        for (int run = 0, runCount = selection.getRunCount(); run < runCount; run++) {
+        for (int run = firstRun; run < endRun; run++) {
             int row = starts[run + 1] - 1;
             long word = entering.getWords()[row];
             boolean isWide = entering.getHighWord(row) != word >> 63;

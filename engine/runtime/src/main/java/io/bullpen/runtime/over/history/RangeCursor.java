@@ -1,5 +1,6 @@
 package io.bullpen.runtime.over.history;
 
+import static io.bullpen.runtime.over.block.RowSelection.BLOCK_RUNS;
 import static io.bullpen.runtime.MaskKernels.LONGS;
 
 import io.bullpen.plan.expression.Frame;
@@ -94,28 +95,26 @@ public final class RangeCursor extends FrameCursor {
 
     @Override
     void slideFrames(RowSelection selection, Frames frames, Walk walk) {
-        loadSlots(selection, frames);
         int rowCount = selection.getRowCount();
         frames.leavingEnds = IntArrays.grow(frames.leavingEnds, rowCount, 0);
         frames.firstRows = LongArrays.grow(frames.firstRows, findsFirstRows ? rowCount : 0, 0);
         long[] rowTimes = times.get().getWords();
-        for (int index = 0; index < frames.resetRuns.size(); index++) {
-            Memory.putLong(frames.slotRecords[frames.resetRuns.getInt(index)] + timeOffset, Long.MIN_VALUE);
-        }
         computeFrameStarts(rowTimes, rowCount, walk);
-        int count = listSlidingRuns(selection, frames, walk, rowTimes);
-        loadFirstChunks(walk, count);
         int[] starts = selection.getStarts();
         int[] ends = frames.leavingEnds;
         int leavingCount = 0;
         int row = 0;
-        for (int index = 0; index < count; index++) {
-            int run = walk.runs[index];
-            for (; row < starts[run]; row++) {
-                ends[row] = leavingCount;
+        for (int start = 0; start < selection.getRunCount(); start += BLOCK_RUNS) {
+            int count = listSlidingRuns(selection, start, frames, walk, rowTimes);
+            loadFirstChunks(walk, count);
+            for (int index = 0; index < count; index++) {
+                int run = walk.runs[index];
+                for (; row < starts[run]; row++) {
+                    ends[row] = leavingCount;
+                }
+                row = starts[run + 1];
+                leavingCount = slideRun(frames, walk, index, starts[run], row, leavingCount);
             }
-            row = starts[run + 1];
-            leavingCount = slideRun(frames, walk, index, starts[run], row, leavingCount);
         }
         Arrays.fill(ends, row, rowCount, leavingCount);
     }
@@ -124,11 +123,18 @@ public final class RangeCursor extends FrameCursor {
         return getSize(frames.previousSlots[run]) + 1L - start + (start == 0 ? 0 : frames.leavingEnds[start - 1]);
     }
 
-    /** Lists the runs from whose frames a row leaves, and stores the slots as if none did. */
-    private int listSlidingRuns(RowSelection selection, Frames frames, Walk walk, long[] rowTimes) {
+    /** Lists the runs of the block at {@code firstRun} from whose frames a row leaves, and stores the slots as if none did. */
+    private int listSlidingRuns(RowSelection selection, int firstRun, Frames frames, Walk walk, long[] rowTimes) {
+        int endRun = Math.min(firstRun + BLOCK_RUNS, selection.getRunCount());
+        int firstReset = frames.resetRuns.size();
+        loadSlots(selection, firstRun, endRun, frames);
+        Memory.prefetch(frames.slotRecords, firstRun, endRun, timeOffset);
+        for (int index = firstReset; index < frames.resetRuns.size(); index++) {
+            Memory.putLong(frames.slotRecords[frames.resetRuns.getInt(index)] + timeOffset, Long.MIN_VALUE);
+        }
         int[] starts = selection.getStarts();
         int count = 0;
-        for (int run = 0, runCount = selection.getRunCount(); run < runCount; run++) {
+        for (int run = firstRun; run < endRun; run++) {
             long slot = frames.previousSlots[run];
             long record = frames.slotRecords[run];
             long firstNanos =

@@ -178,8 +178,14 @@ public final class RowHistory implements KeyedStructure {
 
     /** Appends the rows of {@code selection}, which {@code rows} holds, and whose keys have chunks. Cursors can read them until {@link #trimKeys}. */
     public void appendTile(RowSelection selection, RowBuffer rows) {
-        appendRuns(selection.getKeyIds(), selection.getStarts(), selection.getRunCount(), rows, epoch);
-        tileRecords.loadRecords(selection, addresses);
+        int runCount = selection.getRunCount();
+        beginAppend(selection.getKeyIds(), runCount, rows);
+        tileRecords.beginRecords(selection);
+        for (int start = 0; start < runCount; start += RowSelection.BLOCK_RUNS) {
+            int end = Math.min(start + RowSelection.BLOCK_RUNS, runCount);
+            appendRuns(selection.getKeyIds(), selection.getStarts(), start, end, rows, epoch);
+            tileRecords.loadRecords(selection, start, end, addresses);
+        }
     }
 
     /** Prepares the cursors, after any {@link #appendTile}. {@code selection} is that of {@link #beginTile}, and is not empty. */
@@ -192,9 +198,13 @@ public final class RowHistory implements KeyedStructure {
             return;
         }
         addresses = LongArrays.grow(addresses, selection.getRunCount(), 0);
-        tileRecords.loadSlots(selection, addresses);
-        if (usesRings) {
-            countRuns(selection);
+        slots.writeRecords(selection.getKeyIds(), selection.getRunCount(), addresses);
+        for (int start = 0; start < selection.getRunCount(); start += RowSelection.BLOCK_RUNS) {
+            int end = Math.min(start + RowSelection.BLOCK_RUNS, selection.getRunCount());
+            tileRecords.loadSlots(selection, start, end, addresses);
+            if (usesRings) {
+                countRuns(selection, start, end);
+            }
         }
     }
 
@@ -386,12 +396,12 @@ public final class RowHistory implements KeyedStructure {
         fullKeyIds.clear();
     }
 
-    private void countRuns(RowSelection selection) {
+    private void countRuns(RowSelection selection, int firstRun, int endRun) {
         rates.setRingBytes(rings.getLayout().getBoundaryOffset(0));
         int[] starts = selection.getStarts();
         int[] tileRuns = selection.getTileRuns();
         int[] keyIds = selection.getKeyIds();
-        for (int run = 0, runCount = selection.getRunCount(); run < runCount; run++) {
+        for (int run = firstRun; run < endRun; run++) {
             long address = tileRecords.slotRecords[tileRuns[run]] + SlotTable.RATE_OFFSET;
             rates.countRun(keyIds[run], address, starts[run + 1] - starts[run], hasRings(tileRuns[run]));
         }
@@ -422,22 +432,28 @@ public final class RowHistory implements KeyedStructure {
         for (int column = 0; column < types.size(); column++) {
             admitValues(column, ValueBounds.measureValues(rows.columns[column], rows.rowCount, types.get(column)));
         }
-        appendRuns(new int[] {keyId}, new int[] {0, rows.rowCount}, 1, rows, rowEpoch);
+        int[] keyIds = {keyId};
+        beginAppend(keyIds, 1, rows);
+        appendRuns(keyIds, new int[] {0, rows.rowCount}, 0, 1, rows, rowEpoch);
         trimFullKeys();
     }
 
-    /** Leaves the record of each run in {@link #addresses}. */
-    private void appendRuns(int[] keyIds, int[] starts, int runCount, RowBuffer rows, long rowEpoch) {
+    /** Packs {@code rows}, and writes the record of each run to {@link #addresses}. */
+    private void beginAppend(int[] keyIds, int runCount, RowBuffer rows) {
         formats.packRows(rows);
         if (retention.isRange()) {
             latestNanos = Math.max(latestNanos, rows.columns[0].getWords()[rows.rowCount - 1]);
         }
         addresses = LongArrays.grow(addresses, runCount, 0);
+        records.writeRecords(keyIds, runCount, copy.getInitialBytes(), addresses);
+    }
+
+    /** Follows {@link #beginAppend}, and updates the addresses of the records that move. */
+    private void appendRuns(int[] keyIds, int[] starts, int firstRun, int endRun, RowBuffer rows, long rowEpoch) {
+        prefetchOpenChunks(firstRun, endRun);
         int initialBytes = copy.getInitialBytes();
-        records.writeRecords(keyIds, runCount, initialBytes, addresses);
-        prefetchOpenChunks(runCount);
         int tag = chunks.getCurrentTag();
-        for (int run = 0; run < runCount; run++) {
+        for (int run = firstRun; run < endRun; run++) {
             long record = addresses[run];
             int rowCount = starts[run + 1] - starts[run];
             if (KeyRecord.getTag(record) == 0) {
@@ -454,12 +470,12 @@ public final class RowHistory implements KeyedStructure {
         }
     }
 
-    private void prefetchOpenChunks(int runCount) {
+    private void prefetchOpenChunks(int firstRun, int endRun) {
         int rowOffset = KeyRecord.OPEN_CHUNK + getLaneCount() * Long.BYTES;
         int rowSize = formats.getRowSizes()[formats.getCurrentFormat()];
-        Memory.prefetch(addresses, runCount, 0);
+        Memory.prefetch(addresses, firstRun, endRun, 0);
         long bits = 0;
-        for (int run = 0; run < runCount; run++) {
+        for (int run = firstRun; run < endRun; run++) {
             long record = addresses[run];
             for (int offset = CACHE_LINE_BYTES; offset < rowOffset; offset += CACHE_LINE_BYTES) {
                 bits += Memory.getByte(record + offset);

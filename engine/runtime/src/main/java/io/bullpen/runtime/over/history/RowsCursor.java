@@ -1,5 +1,6 @@
 package io.bullpen.runtime.over.history;
 
+import static io.bullpen.runtime.over.block.RowSelection.BLOCK_RUNS;
 import io.bullpen.runtime.over.block.RowSelection;
 import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.state.Memory;
@@ -118,9 +119,10 @@ public sealed class RowsCursor extends FrameCursor permits PreviousRowCursor {
         if (records.hasRings()) {
             listRingRows(selection, frames);
         }
-        if (!records.hasOnlyRings()) {
-            loadSlots(selection, frames);
-            int count = listFullRuns(selection, frames, walk);
+        for (int start = 0; !records.hasOnlyRings() && start < selection.getRunCount(); start += BLOCK_RUNS) {
+            int end = Math.min(start + BLOCK_RUNS, selection.getRunCount());
+            loadSlots(selection, start, end, frames);
+            int count = listFullRuns(selection, start, end, frames, walk);
             loadFirstChunks(walk, count);
             for (int index = 0; index < count; index++) {
                 slideRun(selection, frames, walk, index);
@@ -188,13 +190,13 @@ public sealed class RowsCursor extends FrameCursor permits PreviousRowCursor {
     }
 
     /** Lists the runs that read chunks, and stores the new size of each frame. */
-    private int listFullRuns(RowSelection selection, Frames frames, Walk walk) {
+    private int listFullRuns(RowSelection selection, int firstRun, int endRun, Frames frames, Walk walk) {
         int[] starts = selection.getStarts();
         int[] tileRuns = selection.getTileRuns();
         long[] ringRecords = records.ringRecords;
         int threshold = findsFirstRows ? 0 : limit;
         int count = 0;
-        for (int run = 0, runCount = selection.getRunCount(); run < runCount; run++) {
+        for (int run = firstRun; run < endRun; run++) {
             long slot = frames.previousSlots[run];
             int size = getSize(slot) + starts[run + 1] - starts[run];
             Memory.putLong(frames.slotRecords[run] + slotOffset, toSlot(Math.min(size, limit), getStart(slot)));

@@ -86,7 +86,6 @@ public final class SlotTable {
     /** Writes the record of each key to {@code addresses}, which must then be passed to {@link #upgradeRecord}. */
     void writeRecords(int[] keyIds, int count, long[] addresses) {
         records.writeRecords(keyIds, count, getRecordBytes(), addresses);
-        Memory.prefetch(addresses, count, 0);
     }
 
     /** Returns the address of the record with all slots. {@code hasRows} is false if the history has no earlier row of the key. */

@@ -76,13 +76,17 @@ final class TileRecords {
         }
     }
 
-    /** {@code addresses} has the record of each run of {@code selection}, after its rows were appended to chunks. */
-    void loadRecords(RowSelection selection, long[] addresses) {
-        int[] tileRuns = selection.getTileRuns();
-        int[] starts = selection.getStarts();
+    /** Precedes {@link #loadRecords}. {@code selection} has the rows that are appended to chunks. */
+    void beginRecords(RowSelection selection) {
         appendedRows.copyFrom(selection.getMask());
         openChunkOffset = ChunkLog.toReference(chunks.getCurrentTag(), KeyRecord.OPEN_CHUNK);
-        for (int run = 0; run < selection.getRunCount(); run++) {
+    }
+
+    /** {@code addresses} has the record of each run from {@code firstRun} to before {@code endRun}, after its rows were appended. */
+    void loadRecords(RowSelection selection, int firstRun, int endRun, long[] addresses) {
+        int[] tileRuns = selection.getTileRuns();
+        int[] starts = selection.getStarts();
+        for (int run = firstRun; run < endRun; run++) {
             int tileRun = tileRuns[run];
             long record = addresses[run];
             int first = Memory.getInt(record + KeyRecord.FIRST);
@@ -96,12 +100,12 @@ final class TileRecords {
         }
     }
 
-    /** Follows {@link #loadRecords}, with the selection of {@link #loadRings}. It overwrites {@code addresses}. */
-    void loadSlots(RowSelection selection, long[] addresses) {
+    /** Follows {@link #loadRecords}, with the selection of {@link #loadRings}. {@code addresses} has the records of the slots. */
+    void loadSlots(RowSelection selection, int firstRun, int endRun, long[] addresses) {
         int[] tileRuns = selection.getTileRuns();
         int[] keyIds = selection.getKeyIds();
-        slots.writeRecords(keyIds, runCount, addresses);
-        for (int run = 0; run < runCount; run++) {
+        Memory.prefetch(addresses, firstRun, endRun, 0);
+        for (int run = firstRun; run < endRun; run++) {
             int tileRun = tileRuns[run];
             boolean hasRows = ringRecords[tileRun] != Memory.ZEROS || runPositions[tileRun] != firstPositions[tileRun];
             slotRecords[tileRun] = slots.upgradeRecord(keyIds[run], addresses[run], hasRows);
