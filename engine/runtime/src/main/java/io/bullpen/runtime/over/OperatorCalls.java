@@ -80,7 +80,7 @@ final class OperatorCalls {
                 .sorted(Comparator.comparingLong(GroupCall::getStartNanos))
                 .toList()) {
             CallStorage storage = call.getStorage();
-            if (storage == CallStorage.DEQUES) {
+            if (storage == CallStorage.DEQUES && !(ownsDeques(call) && boundNames.contains(call.getName()))) {
                 callsByDequeId
                         .computeIfAbsent(getStructureId(call), _ -> new ArrayList<>())
                         .add(call);
@@ -121,6 +121,10 @@ final class OperatorCalls {
         functions.forEach(FrameFunction::clearCache);
     }
 
+    private boolean ownsDeques(GroupCall call) {
+        return state.getLayout().countCalls(getStructureId(call)) == 1;
+    }
+
     private int getStructureId(GroupCall call) {
         return state.getLayout().getAssignment(call).structureId();
     }
@@ -139,7 +143,7 @@ final class OperatorCalls {
         FrameFunction function = switch (call.getStorage()) {
             case HISTORY -> createHistoryFunction(call, earliest != null);
             case DEQUES ->
-                new DequeExtreme(call.started(), rows, state.getStructure(getStructureId(call), ExtremeDeques.class));
+                new DequeExtreme(call.started(), rows, state.getStructure(getStructureId(call), ExtremeDeques.class), ownsDeques(call));
             case CUMULATIVE ->
                 new CumulativeFunction(
                         aggregate, rows, state.getStructure(getStructureId(call), CumulativeStates.class));
@@ -226,10 +230,7 @@ final class OperatorCalls {
             RowSelection selection = rows.readSelection();
             if (selection.getRowCount() > 0) {
                 ranks.get().encodeValues(values.get(), selection.getRowCount(), argument.type(), greatest);
-                deques.appendRuns(
-                        selection.getKeyIds(),
-                        selection.getStarts(),
-                        selection.getRunCount(),
+                deques.appendRuns(selection,
                         ranks.get(),
                         times == null ? LongArrays.EMPTY_ARRAY : times.get().getWords());
                 borrower.returnBuffers();

@@ -1,5 +1,6 @@
 package io.bullpen.runtime.over.function;
 
+import org.jspecify.annotations.Nullable;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
@@ -25,12 +26,20 @@ import java.util.function.Supplier;
  * maximum, whose branch is predictable. When its first row leaves, one backward pass moves it to the second deque.
  */
 public final class DequeExtreme extends FrameFunction {
+    /** A run of up to this many rows goes through the stored deque alone. */
+    private static final int MAX_SHORT_RUN_LENGTH = 3;
+
     private final Expression argument;
     private final boolean greatest;
     private final Frame frame;
     private final long startNanos;
     private final ExtremeDeques deques;
+    private final boolean appends;
     private final Supplier<ValueArray> values;
+
+    /** Is null if the frame is unbounded. */
+    private final @Nullable Supplier<ValueArray> times;
+
     private final Supplier<Vector> resultBuffer;
     private final BufferPool.Borrower scratchBorrower;
     private final Supplier<Scratch> scratchBuffer;
@@ -48,14 +57,17 @@ public final class DequeExtreme extends FrameFunction {
         int end;
     }
 
-    public DequeExtreme(PhysicalOperator.StartedCall started, FrameRows rows, ExtremeDeques deques) {
+    /** If it {@code appends}, the call is the only one of {@code deques}, and appends each run while that key's record is in the cache. */
+    public DequeExtreme(PhysicalOperator.StartedCall started, FrameRows rows, ExtremeDeques deques, boolean appends) {
         super(rows);
         this.deques = deques;
         argument = Objects.requireNonNull(started.call().aggregate().argument());
         greatest = started.call().aggregate().function() == AggregateFunction.MAX;
         frame = started.call().frame();
         startNanos = started.startNanos();
+        this.appends = appends;
         values = rows.bindValues(argument);
+        times = frame.preceding() == Frame.UNBOUNDED ? null : rows.bindValues(PhysicalOperator.TIME);
         resultBuffer = rows.getBorrower().bindVector(argument.type());
         scratchBorrower = rows.createScratchBorrower();
         scratchBuffer = scratchBorrower.bindBuffer(Scratch.class, Scratch::new);
@@ -65,21 +77,19 @@ public final class DequeExtreme extends FrameFunction {
     ColumnReader computeResults() {
         RowSelection selection = rows.readSelection();
         int rowCount = selection.getRowCount();
-        int[] starts = selection.getStarts();
         Scratch scratch = scratchBuffer.get();
         scratch.ranks.encodeValues(values.get(), rowCount, argument.type(), greatest);
         scratch.extremes.reset(rowCount);
-        long[] records = deques.readDeques(selection.getKeyIds(), selection.getRunCount());
-        if (frame.preceding() == Frame.UNBOUNDED) {
-            extendFrames(selection, records, scratch);
-        } else {
-            long[] ordinals = frame.unit() == Frame.Unit.ROWS
-                    ? numberRows(selection, records, scratch)
-                    : rows.bindValues(PhysicalOperator.TIME).get().getWords();
-            scratch.queuedRows = IntArrays.grow(scratch.queuedRows, rowCount, 0);
-            scratch.maxima = IntArrays.grow(scratch.maxima, rowCount, 0);
-            for (int run = 0; run < selection.getRunCount(); run++) {
-                slideFrame(records[run], starts[run], starts[run + 1], ordinals, scratch);
+        long[] records = deques.findDeques(selection, appends);
+        long[] times = readTimes();
+        scratch.queuedRows = IntArrays.grow(scratch.queuedRows, rowCount, 0);
+        scratch.maxima = IntArrays.grow(scratch.maxima, rowCount, 0);
+        scratch.rowNumbers = LongArrays.grow(scratch.rowNumbers, rowCount, 0);
+        for (int start = 0; start < selection.getRunCount(); start += RowSelection.BLOCK_RUNS) {
+            int end = Math.min(start + RowSelection.BLOCK_RUNS, selection.getRunCount());
+            deques.prefetchDeques(start, end);
+            for (int run = start; run < end; run++) {
+                computeRun(selection, run, records[run], times, scratch);
             }
         }
         Vector results = resultBuffer.get();
@@ -89,36 +99,55 @@ public final class DequeExtreme extends FrameFunction {
     }
 
     @Override
-    void skipResults() {}
-
-    private static long[] numberRows(RowSelection selection, long[] records, Scratch scratch) {
-        scratch.rowNumbers = LongArrays.grow(scratch.rowNumbers, selection.getRowCount(), 0);
-        int[] runsByRow = selection.getRunsByRow();
-        for (int row = 0; row < selection.getRowCount(); row++) {
-            int run = runsByRow[row];
-            scratch.rowNumbers[row] =
-                    ExtremeDeques.getRowCount(records[run]) + row - selection.getStarts()[run];
+    void skipResults() {
+        if (appends) {
+            Ranks ranks = scratchBuffer.get().ranks;
+            ranks.encodeValues(values.get(), rows.readSelection().getRowCount(), argument.type(), greatest);
+            deques.appendRuns(rows.readSelection(), ranks, readTimes());
+            scratchBorrower.returnBuffers();
         }
-        return scratch.rowNumbers;
     }
 
-    private static void extendFrames(RowSelection selection, long[] records, Scratch scratch) {
+    private long[] readTimes() {
+        return times == null ? LongArrays.EMPTY_ARRAY : times.get().getWords();
+    }
+
+    private void computeRun(RowSelection selection, int run, long record, long[] rowTimes, Scratch scratch) {
+        int start = selection.getStarts()[run];
+        int end = selection.getStarts()[run + 1];
+        if (times == null) {
+            extendFrame(record, start, end, scratch);
+        } else if (appends && end - start <= MAX_SHORT_RUN_LENGTH) {
+            deques.slideRun(selection, run, scratch.ranks, rowTimes, startNanos, scratch.extremes);
+            return;
+        } else if (frame.unit() == Frame.Unit.ROWS) {
+            long numberOffset = ExtremeDeques.getRowCount(record) - start;
+            for (int row = start; row < end; row++) {
+                scratch.rowNumbers[row] = numberOffset + row;
+            }
+            slideFrame(record, start, end, scratch.rowNumbers, scratch);
+        } else {
+            slideFrame(record, start, end, rowTimes, scratch);
+        }
+        if (appends) {
+            deques.appendRun(selection, run, scratch.ranks, rowTimes);
+        }
+    }
+
+    private static void extendFrame(long record, int start, int end, Scratch scratch) {
         long[] highWords = scratch.ranks.getHighWords();
         long[] lowWords = scratch.ranks.getLowWords();
-        int[] starts = selection.getStarts();
-        for (int run = 0; run < selection.getRunCount(); run++) {
-            long entry = ExtremeDeques.getFront(records[run]);
-            boolean empty = entry == ExtremeDeques.getEnd(records[run]);
-            long high = empty ? Ranks.NONE : Memory.getLong(entry + ExtremeDeques.HIGH_WORD);
-            long low = empty ? Ranks.NONE : Memory.getLong(entry + ExtremeDeques.LOW_WORD);
-            for (int row = starts[run]; row < starts[run + 1]; row++) {
-                if (Ranks.exceeds(highWords[row], lowWords[row], high, low)) {
-                    high = highWords[row];
-                    low = lowWords[row];
-                }
-                scratch.extremes.getHighWords()[row] = high;
-                scratch.extremes.getLowWords()[row] = low;
+        long entry = ExtremeDeques.getFront(record);
+        boolean empty = entry == ExtremeDeques.getEnd(record);
+        long high = empty ? Ranks.NONE : Memory.getLong(entry + ExtremeDeques.HIGH_WORD);
+        long low = empty ? Ranks.NONE : Memory.getLong(entry + ExtremeDeques.LOW_WORD);
+        for (int row = start; row < end; row++) {
+            if (Ranks.exceeds(highWords[row], lowWords[row], high, low)) {
+                high = highWords[row];
+                low = lowWords[row];
             }
+            scratch.extremes.getHighWords()[row] = high;
+            scratch.extremes.getLowWords()[row] = low;
         }
     }
 

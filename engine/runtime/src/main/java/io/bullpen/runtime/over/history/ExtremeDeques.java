@@ -1,5 +1,6 @@
 package io.bullpen.runtime.over.history;
 
+import io.bullpen.runtime.over.block.RowSelection;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
@@ -88,36 +89,90 @@ public final class ExtremeDeques implements KeyedStructure {
         return first;
     }
 
-    /** Returns the records of the first {@code count} of {@code keyIds} in the cache, in an array that the next call reuses. */
-    public long[] readDeques(int[] keyIds, int count) {
-        addresses = LongArrays.grow(addresses, count, 0);
-        records.readRecords(keyIds, count, addresses);
-        prefetchDeques(count);
+    /**
+     * Returns the records of the runs of {@code selection}, in an array that the next call reuses. Few runs raise the extreme of an
+     * unbounded frame, so its records stay out of the next checkpoint even if the caller {@code appends}.
+     */
+    public long[] findDeques(RowSelection selection, boolean appends) {
+        addresses = LongArrays.grow(addresses, selection.getRunCount(), 0);
+        if (appends && !unbounded) {
+            records.writeRecords(selection.getKeyIds(), selection.getRunCount(), HEADER_BYTES + initialCapacity, addresses);
+        } else {
+            records.readRecords(selection.getKeyIds(), selection.getRunCount(), addresses);
+        }
         return addresses;
     }
 
-    /** Appends a run of rows to each of {@code runCount} keys. An unbounded frame ignores {@code times}. */
-    public void appendRuns(int[] keyIds, int[] starts, int runCount, Ranks ranks, long[] times) {
-        addresses = LongArrays.grow(addresses, runCount, 0);
-        survivors = IntArrays.grow(survivors, starts[runCount], 0);
+    /** Loads both ends of a block of the records of {@link #findDeques} into the cache. */
+    public void prefetchDeques(int firstRun, int endRun) {
+        Memory.prefetch(addresses, firstRun, endRun, 0);
+        long bits = 0;
+        for (int i = firstRun; i < endRun; i++) {
+            bits += Memory.getLong(getFront(addresses[i])) + Memory.getLong(getEnd(addresses[i]) - Long.BYTES);
+        }
+        Memory.consumeBits(bits);
+    }
+
+    /** Appends all runs of {@code selection}. An unbounded frame ignores {@code times}. */
+    public void appendRuns(RowSelection selection, Ranks ranks, long[] times) {
+        findDeques(selection, /* appends= */ true);
+        for (int start = 0; start < selection.getRunCount(); start += RowSelection.BLOCK_RUNS) {
+            int end = Math.min(start + RowSelection.BLOCK_RUNS, selection.getRunCount());
+            prefetchDeques(start, end);
+            for (int run = start; run < end; run++) {
+                appendRun(selection, run, ranks, times);
+            }
+        }
+    }
+
+    /** Appends one of the runs for which {@link #findDeques} has been called. */
+    public void appendRun(RowSelection selection, int run, Ranks ranks, long[] times) {
+        int keyId = selection.getKeyIds()[run];
+        int start = selection.getStarts()[run];
+        int end = selection.getStarts()[run + 1];
+        long record = addresses[run];
         if (unbounded) {
-            raiseExtremes(keyIds, starts, runCount, ranks);
+            raiseExtreme(keyId, record, ranks, start, end);
             return;
         }
-        records.writeRecords(keyIds, runCount, HEADER_BYTES + initialCapacity, addresses);
-        prefetchDeques(runCount);
-        for (int run = 0; run < runCount; run++) {
-            long record = addresses[run];
-            long numberOffset = getRowCount(record) - starts[run];
-            int count = ranks.listSuffixMaxima(starts[run], starts[run + 1], survivors);
-            for (int i = count - 1; i >= 0; i--) {
+        long numberOffset = getRowCount(record) - start;
+        survivors = IntArrays.grow(survivors, end - start, 0);
+        int count = ranks.listSuffixMaxima(countsRows ? (int) Math.max(start, end - preceding) : start, end, survivors);
+        if (count > 0) {
+            int first = survivors[count - 1];
+            long entry = findInsertion(record, ranks.highWords[first], ranks.lowWords[first]);
+            record = reserveEntries(keyId, record, entry, count);
+            entry = getEnd(record) - (long) count * entryBytes;
+            for (int i = count - 1; i >= 0; i--, entry += entryBytes) {
                 int row = survivors[i];
-
-                record = pushEntry(
-                        keyIds[run], record, ranks.highWords[row], ranks.lowWords[row], times[row], numberOffset + row);
+                writeEntry(entry, ranks.highWords[row], ranks.lowWords[row], times[row], numberOffset + row);
             }
-            finishAppend(record, numberOffset + starts[run + 1], times[starts[run + 1] - 1]);
         }
+        finishAppend(record, numberOffset + end, times[end - 1]);
+    }
+
+    /**
+     * Is {@link #appendRun} for a bounded frame, one row at a time. It also writes the extreme of the longest frame of each row to
+     * {@code extremes}, without the rows before {@code startNanos}.
+     */
+    public void slideRun(RowSelection selection, int run, Ranks ranks, long[] times, long startNanos, Ranks extremes) {
+        int start = selection.getStarts()[run];
+        int end = selection.getStarts()[run + 1];
+        long record = addresses[run];
+        long numberOffset = getRowCount(record) - start;
+        for (int row = start; row < end; row++) {
+            long ordinal = Retention.subtractRange(countsRows ? numberOffset + row : times[row], preceding);
+            removeEntriesBefore(record, ordinal);
+            if (ranks.highWords[row] != Ranks.NONE) {
+                record = pushEntry(
+                        selection.getKeyIds()[run], record, ranks.highWords[row], ranks.lowWords[row], times[row], numberOffset + row);
+            }
+            long entry = findEntry(getFront(record), getEnd(record), ordinal, startNanos);
+            boolean empty = entry == getEnd(record);
+            extremes.highWords[row] = empty ? Ranks.NONE : Memory.getLong(entry + HIGH_WORD);
+            extremes.lowWords[row] = empty ? Ranks.NONE : Memory.getLong(entry + LOW_WORD);
+        }
+        finishAppend(record, numberOffset + end, times[end - 1]);
     }
 
     @Override
@@ -187,41 +242,37 @@ public final class ExtremeDeques implements KeyedStructure {
         finishAppend(record, rowCount + part.readVarint(), timeNanos);
     }
 
-    /** Is {@link #appendRuns} for an unbounded frame. Few runs raise its extreme, so most records stay out of the next checkpoint. */
-    private void raiseExtremes(int[] keyIds, int[] starts, int runCount, Ranks ranks) {
-        records.readRecords(keyIds, runCount, addresses);
-        for (int run = 0; run < runCount; run++) {
-            long entry = addresses[run] + HEADER_BYTES;
-            boolean empty = getEnd(addresses[run]) == entry;
-            long high = empty ? Ranks.NONE : Memory.getLong(entry + HIGH_WORD);
-            long low = empty ? Ranks.NONE : Memory.getLong(entry + LOW_WORD);
-            boolean raised = false;
-            for (int row = starts[run]; row < starts[run + 1]; row++) {
-                if (Ranks.exceeds(ranks.highWords[row], ranks.lowWords[row], high, low)) {
-                    high = ranks.highWords[row];
-                    low = ranks.lowWords[row];
-                    raised = true;
-                }
-            }
-            if (raised) {
-                pushEntry(
-                        keyIds[run], records.writeRecord(keyIds[run], HEADER_BYTES + initialCapacity), high, low, 0, 0);
+    private void raiseExtreme(int keyId, long record, Ranks ranks, int start, int end) {
+        long entry = record + HEADER_BYTES;
+        boolean empty = getEnd(record) == entry;
+        long high = empty ? Ranks.NONE : Memory.getLong(entry + HIGH_WORD);
+        long low = empty ? Ranks.NONE : Memory.getLong(entry + LOW_WORD);
+        boolean raised = false;
+        for (int row = start; row < end; row++) {
+            if (Ranks.exceeds(ranks.highWords[row], ranks.lowWords[row], high, low)) {
+                high = ranks.highWords[row];
+                low = ranks.lowWords[row];
+                raised = true;
             }
         }
-    }
-
-    private void prefetchDeques(int count) {
-        Memory.prefetch(addresses, count, 0);
-        long bits = 0;
-        for (int i = 0; i < count; i++) {
-            bits += Memory.getLong(getFront(addresses[i])) + Memory.getLong(getEnd(addresses[i]) - Long.BYTES);
+        if (raised) {
+            pushEntry(keyId, records.writeRecord(keyId, HEADER_BYTES + initialCapacity), high, low, 0, 0);
         }
-        Memory.consumeBits(bits);
     }
 
     /** Returns the address of the record, which may have moved. */
     private long pushEntry(int keyId, long oldRecord, long high, long low, long timeNanos, long rowNumber) {
-        long record = oldRecord;
+        long entry = findInsertion(oldRecord, high, low);
+        if (unbounded && entry > getFront(oldRecord)) {
+            return oldRecord;
+        }
+        long record = reserveEntries(keyId, oldRecord, entry, 1);
+        writeEntry(getEnd(record) - entryBytes, high, low, timeNanos, rowNumber);
+        return record;
+    }
+
+    /** Returns the end of the entries that exceed a rank. */
+    private long findInsertion(long record, long high, long low) {
         long front = getFront(record);
         long entry = getEnd(record);
         while (entry > front
@@ -232,45 +283,56 @@ public final class ExtremeDeques implements KeyedStructure {
                         low)) {
             entry -= entryBytes;
         }
-        if (unbounded && entry > front) {
+        return entry;
+    }
+
+    /** Replaces the entries from {@code entry} on by {@code count} unwritten ones. Returns the address of the record, which may have moved. */
+    private long reserveEntries(int keyId, long record, long entry, int count) {
+        int addedBytes = count * entryBytes;
+        int endOffset = Math.addExact((int) (entry - record - HEADER_BYTES), addedBytes);
+        if (endOffset <= initialCapacity + Memory.getInt(record + CAPACITY)) {
+            Memory.putInt(record + END, endOffset);
             return record;
         }
-        if (entry == record + HEADER_BYTES + initialCapacity + Memory.getInt(record + CAPACITY)) {
-            int usedBytes = (int) (entry - front);
-            record = moveEntries(keyId, record, usedBytes);
-            entry = record + HEADER_BYTES + usedBytes;
+        int keptBytes = (int) (entry - getFront(record));
+        Memory.copyBytes(getFront(record), record + HEADER_BYTES, keptBytes);
+        Memory.putInt(record + FRONT, 0);
+        Memory.putInt(record + END, keptBytes + addedBytes);
+        return resizeDeque(keyId, record, keptBytes + addedBytes);
+    }
+
+    /** Gives a record room for more than half as many entries again as {@code usedBytes}, and returns its address. */
+    private long resizeDeque(int keyId, long record, int usedBytes) {
+        int capacity = initialCapacity + Memory.getInt(record + CAPACITY);
+        int neededCapacity = Math.max(initialCapacity, usedBytes + (usedBytes / entryBytes / 2 + 1) * entryBytes);
+        if (neededCapacity <= capacity && neededCapacity > capacity / 4) {
+            return record;
         }
+        int newCapacity = neededCapacity + neededCapacity / entryBytes / 4 * entryBytes;
+        Memory.putInt(record + CAPACITY, newCapacity - initialCapacity);
+        return records.resizeRecord(keyId, HEADER_BYTES + newCapacity);
+    }
+
+    private void writeEntry(long entry, long high, long low, long timeNanos, long rowNumber) {
         Memory.putLong(entry + HIGH_WORD, high);
         Memory.putLong(entry + LOW_WORD, low);
         if (!unbounded) {
             Memory.putLong(entry + TIME, timeNanos);
             Memory.putLong(entry + entryBytes - Long.BYTES, countsRows ? rowNumber : timeNanos);
         }
-        Memory.putInt(record + END, (int) (entry + entryBytes - record - HEADER_BYTES));
-        return record;
-    }
-
-    /** Moves the entries to the start of a record with room for more than half as many again. */
-    private long moveEntries(int keyId, long record, int usedBytes) {
-        Memory.copyBytes(getFront(record), record + HEADER_BYTES, usedBytes);
-        Memory.putInt(record + FRONT, 0);
-        int capacity = initialCapacity + Memory.getInt(record + CAPACITY);
-        int neededCapacity = Math.max(initialCapacity, usedBytes + (usedBytes / entryBytes / 2 + 2) * entryBytes);
-        if (neededCapacity <= capacity && neededCapacity > capacity / 4) {
-            return record;
-        }
-        Memory.putInt(record + CAPACITY, neededCapacity - initialCapacity);
-        return records.resizeRecord(keyId, HEADER_BYTES + neededCapacity);
     }
 
     /** Removes the entries that are in no frame of a later row. */
     private void finishAppend(long record, long rowCount, long timeNanos) {
         if (!unbounded) {
             latestNanos = Math.max(latestNanos, timeNanos);
-            long ordinal = Retention.subtractRange(countsRows ? rowCount : timeNanos, preceding);
-            long front = findEntry(getFront(record), getEnd(record), ordinal, Long.MIN_VALUE);
-            Memory.putInt(record + FRONT, (int) (front - record - HEADER_BYTES));
+            removeEntriesBefore(record, Retention.subtractRange(countsRows ? rowCount : timeNanos, preceding));
             Memory.putLong(record + ROW_COUNT, rowCount);
         }
+    }
+
+    private void removeEntriesBefore(long record, long ordinal) {
+        long front = findEntry(getFront(record), getEnd(record), ordinal, Long.MIN_VALUE);
+        Memory.putInt(record + FRONT, (int) (front - record - HEADER_BYTES));
     }
 }
