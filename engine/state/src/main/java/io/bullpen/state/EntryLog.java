@@ -247,8 +247,9 @@ public final class EntryLog extends PagedStructure {
         StatePage page = new StatePage(this, index, capacity);
         pages.put(index, page);
         allocatedBytes += page.capacity;
-        if (2 * pages.size() > mappings.length) {
-            mappings = new long[2 * mappings.length];
+        // Discarded pages leave gaps among the indexes, so pages collide unless most slots are free.
+        if (16 * pages.size() > mappings.length) {
+            mappings = new long[4 * mappings.length];
         }
         return page;
     }

@@ -168,7 +168,7 @@ final class SnapshotImporter {
         boolean greatest = call.getCall().aggregate().function() == AggregateFunction.MAX;
         ranks.encodeValues(encodeValues(values, rowCount), rowCount, values.getType(), greatest);
         state.getStructure(structureId, ExtremeDeques.class)
-                .appendRuns(new int[] {keyId}, new int[] {0, rowCount}, 1, ranks, rowTimes);
+                .importRows(keyId, rowCount, ranks, rowTimes);
     }
 
     private ValueArray encodeValues(Vector source, int rowCount) {

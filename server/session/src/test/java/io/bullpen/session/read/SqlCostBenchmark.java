@@ -40,7 +40,8 @@ import java.util.stream.Stream;
 public final class SqlCostBenchmark {
     private static final int SMALL_BATCH_COUNT = 25;
     private static final int LARGE_BATCH_COUNT = 500;
-    private static final int RUN_COUNT = 2;
+    private static final int BATCH_ROWS = 4096;
+    private static final int RUN_COUNT = 4;
     private static final int SYMBOL_COUNT = 100;
     private static final long ROW_INTERVAL_NANOS = 100_000;
     private static final List<String> AGGREGATES = List.of(
@@ -210,7 +211,7 @@ public final class SqlCostBenchmark {
             }
             bestNanos = Math.min(bestNanos, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos);
         }
-        return bestNanos / batchCount / Vector.BATCH_CAPACITY;
+        return bestNanos / batchCount / BATCH_ROWS;
     }
 
     /** One batch per step of uniformly random trades. The cost of drawing them is part of every result. */
@@ -222,15 +223,15 @@ public final class SqlCostBenchmark {
         Trades(StreamTable table) {
             columns = new RowChunk(table).getColumns();
             for (Vector column : columns) {
-                column.reset(Vector.BATCH_CAPACITY);
+                column.reset(BATCH_ROWS);
                 IntStream.range(0, SYMBOL_COUNT)
                         .forEach(code -> column.getDictionary().intern("S" + code));
             }
         }
 
         Step prepareBatch(int batchIndex) {
-            long firstId = (long) batchIndex * Vector.BATCH_CAPACITY;
-            for (int row = 0; row < Vector.BATCH_CAPACITY; row++) {
+            long firstId = (long) batchIndex * BATCH_ROWS;
+            for (int row = 0; row < BATCH_ROWS; row++) {
                 long id = firstId + row;
                 columns[0].getWords()[row] = id;
                 columns[1].getWords()[row] = random.nextInt(SYMBOL_COUNT);
@@ -241,7 +242,7 @@ public final class SqlCostBenchmark {
                 columns[6].getWords()[row] = id * ROW_INTERVAL_NANOS;
                 columns[7].getWords()[row] = id;
             }
-            pendingRowCount = Vector.BATCH_CAPACITY;
+            pendingRowCount = BATCH_ROWS;
             return new Step(
                     Position.atTime(firstId * ROW_INTERVAL_NANOS),
                     Position.atTime((firstId + pendingRowCount) * ROW_INTERVAL_NANOS),

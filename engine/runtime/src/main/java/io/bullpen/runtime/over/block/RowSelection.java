@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Some rows of a {@link Tile}, numbered from 0, and their runs. No run is empty. */
 public final class RowSelection {
     /** Loops that prefetch take this many runs at a time. The cache lines of all keys of a tile would not stay in the L2 cache. */
-    public static final int BLOCK_RUNS = Integer.getInteger("block", 256);
+    public static final int BLOCK_RUNS = 256;
 
     /** From this mean length, a loop per run is faster than one loop over all rows, although each run ends in a misprediction. */
     private static final int MIN_LONG_RUN_LENGTH = 8;

@@ -87,10 +87,7 @@ public final class SlidingAccumulators extends FrameFunction {
                 for (int end = leavingEnds == null ? row + 1 : leavingEnds[row]; leftCount < end; leftCount++) {
                     accumulators.removeRow(state, leaving, leftCount);
                 }
-                accumulators.addRow(state, entering, row);
-                if (results != null) {
-                    accumulators.writeResult(state, results, row);
-                }
+                accumulators.advanceFrame(state, entering, row, results);
             }
             accumulators.cacheState(keyIds[run], state);
         }

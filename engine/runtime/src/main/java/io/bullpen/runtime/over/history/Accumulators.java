@@ -48,6 +48,14 @@ public final class Accumulators {
         }
     }
 
+    /** Is {@link #addRow}, and then writes the result to the row at {@code index} of {@code results}, unless that is null. */
+    public void advanceFrame(AggregateState state, ValueArray[] arguments, int index, @Nullable Vector results) {
+        addRow(state, arguments, index);
+        if (results != null) {
+            writeResult(state, results, index);
+        }
+    }
+
     public void removeRow(AggregateState state, ValueArray[] arguments, int index) {
         if (tryLoadRow(arguments, index)) {
             state.removeRow(row);

@@ -57,10 +57,7 @@ public final class CumulativeStates implements KeyedStructure {
         for (int run = 0; run < selection.getRunCount(); run++) {
             AggregateState state = loadState(keyIds[run], addresses[run]);
             for (int row = starts[run]; row < starts[run + 1]; row++) {
-                accumulators.addRow(state, arguments, row);
-                if (results != null) {
-                    accumulators.writeResult(state, results, row);
-                }
+                accumulators.advanceFrame(state, arguments, row, results);
             }
             if (retainsValues
                     && tryAppendValues(keyIds[run], addresses[run], arguments[0], starts[run], starts[run + 1])) {

@@ -127,28 +127,13 @@ public final class ExtremeDeques implements KeyedStructure {
 
     /** Appends one of the runs for which {@link #findDeques} has been called. */
     public void appendRun(RowSelection selection, int run, Ranks ranks, long[] times) {
-        int keyId = selection.getKeyIds()[run];
-        int start = selection.getStarts()[run];
-        int end = selection.getStarts()[run + 1];
-        long record = addresses[run];
-        if (unbounded) {
-            raiseExtreme(keyId, record, ranks, start, end);
-            return;
-        }
-        long numberOffset = getRowCount(record) - start;
-        survivors = IntArrays.grow(survivors, end - start, 0);
-        int count = ranks.listSuffixMaxima(countsRows ? (int) Math.max(start, end - preceding) : start, end, survivors);
-        if (count > 0) {
-            int first = survivors[count - 1];
-            long entry = findInsertion(record, ranks.highWords[first], ranks.lowWords[first]);
-            record = reserveEntries(keyId, record, entry, count);
-            entry = getEnd(record) - (long) count * entryBytes;
-            for (int i = count - 1; i >= 0; i--, entry += entryBytes) {
-                int row = survivors[i];
-                writeEntry(entry, ranks.highWords[row], ranks.lowWords[row], times[row], numberOffset + row);
-            }
-        }
-        finishAppend(record, numberOffset + end, times[end - 1]);
+        int[] starts = selection.getStarts();
+        appendRows(selection.getKeyIds()[run], addresses[run], starts[run], starts[run + 1], ranks, times);
+    }
+
+    /** Appends the first {@code rowCount} of {@code ranks} to one key. */
+    public void importRows(int keyId, int rowCount, Ranks ranks, long[] times) {
+        appendRows(keyId, records.writeRecord(keyId, HEADER_BYTES + initialCapacity), 0, rowCount, ranks, times);
     }
 
     /**
@@ -240,6 +225,28 @@ public final class ExtremeDeques implements KeyedStructure {
             record = pushEntry(keyId, record, high, low, timeNanos, rowCount - 1);
         }
         finishAppend(record, rowCount + part.readVarint(), timeNanos);
+    }
+
+    private void appendRows(int keyId, long oldRecord, int start, int end, Ranks ranks, long[] times) {
+        long record = oldRecord;
+        if (unbounded) {
+            raiseExtreme(keyId, record, ranks, start, end);
+            return;
+        }
+        long numberOffset = getRowCount(record) - start;
+        survivors = IntArrays.grow(survivors, end - start, 0);
+        int count = ranks.listSuffixMaxima(countsRows ? (int) Math.max(start, end - preceding) : start, end, survivors);
+        if (count > 0) {
+            int first = survivors[count - 1];
+            long entry = findInsertion(record, ranks.highWords[first], ranks.lowWords[first]);
+            record = reserveEntries(keyId, record, entry, count);
+            entry = getEnd(record) - (long) count * entryBytes;
+            for (int i = count - 1; i >= 0; i--, entry += entryBytes) {
+                int row = survivors[i];
+                writeEntry(entry, ranks.highWords[row], ranks.lowWords[row], times[row], numberOffset + row);
+            }
+        }
+        finishAppend(record, numberOffset + end, times[end - 1]);
     }
 
     private void raiseExtreme(int keyId, long record, Ranks ranks, int start, int end) {
