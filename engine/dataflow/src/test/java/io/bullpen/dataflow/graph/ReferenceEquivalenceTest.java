@@ -127,6 +127,15 @@ class ReferenceEquivalenceTest {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
+    void storesEveryRowThatAShortJoinNeeds(int seed) throws IOException {
+        Random random = new Random(Hashing.mixWord(seed));
+        GraphWorkload workload =
+                new TradeWorkloads(random).createWorkload(Path.of("src/test/resources/short-joins.sql"), 2000);
+        new GraphScenario(workload.withSecondStream(random), random).checkEngineOutput();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
     void aggregatesTheMatchesOfEachLeftRow(int seed) throws IOException {
         Random random = new Random(Hashing.mixWord(seed));
         GraphWorkload workload = new TradeWorkloads(random)

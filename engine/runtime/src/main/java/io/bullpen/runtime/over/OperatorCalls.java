@@ -143,7 +143,11 @@ final class OperatorCalls {
         FrameFunction function = switch (call.getStorage()) {
             case HISTORY -> createHistoryFunction(call, earliest != null);
             case DEQUES ->
-                new DequeExtreme(call.started(), rows, state.getStructure(getStructureId(call), ExtremeDeques.class), ownsDeques(call));
+                new DequeExtreme(
+                        call.started(),
+                        rows,
+                        state.getStructure(getStructureId(call), ExtremeDeques.class),
+                        ownsDeques(call));
             case CUMULATIVE ->
                 new CumulativeFunction(
                         aggregate, rows, state.getStructure(getStructureId(call), CumulativeStates.class));
@@ -230,7 +234,8 @@ final class OperatorCalls {
             RowSelection selection = rows.readSelection();
             if (selection.getRowCount() > 0) {
                 ranks.get().encodeValues(values.get(), selection.getRowCount(), argument.type(), greatest);
-                deques.appendRuns(selection,
+                deques.appendRuns(
+                        selection,
                         ranks.get(),
                         times == null ? LongArrays.EMPTY_ARRAY : times.get().getWords());
                 borrower.returnBuffers();

@@ -167,8 +167,7 @@ final class SnapshotImporter {
         Ranks ranks = new Ranks();
         boolean greatest = call.getCall().aggregate().function() == AggregateFunction.MAX;
         ranks.encodeValues(encodeValues(values, rowCount), rowCount, values.getType(), greatest);
-        state.getStructure(structureId, ExtremeDeques.class)
-                .importRows(keyId, rowCount, ranks, rowTimes);
+        state.getStructure(structureId, ExtremeDeques.class).importRows(keyId, rowCount, ranks, rowTimes);
     }
 
     private ValueArray encodeValues(Vector source, int rowCount) {

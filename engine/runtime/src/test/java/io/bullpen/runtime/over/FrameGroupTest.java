@@ -17,6 +17,7 @@ import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalOperator.StartedCall;
 import io.bullpen.runtime.KeyFilter;
 import io.bullpen.runtime.Step;
+import io.bullpen.runtime.over.block.RowSelection;
 import io.bullpen.runtime.state.RandomValues;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,7 +53,9 @@ class FrameGroupTest {
         /** Most calls have one argument, and so share a history. */
         MANY_FILTERS(12, 20, 20),
         /** Has many steps with so few rows per hour that keys keep their chunks, which are discarded and merged. */
-        RARE_KEYS(6, 4, 10);
+        RARE_KEYS(6, 4, 10),
+        /** A tile has several blocks of runs. */
+        MANY_KEYS(8, 3, 10);
 
         private final int seedCount;
         private final int maxOperatorCount;
@@ -133,7 +136,11 @@ class FrameGroupTest {
                     nullProbability = random.nextInt(3) * 0.4;
                     extremeProbability = random.nextInt(2) * random.nextDouble();
                 }
-                List<String> keys = Arrays.asList(shape == Shape.SHORT_RUNS ? null : "d", DEMANDED_KEY, "b", "c");
+                List<String> keys =
+                        new ArrayList<>(Arrays.asList(shape == Shape.SHORT_RUNS ? null : "d", DEMANDED_KEY, "b", "c"));
+                for (int index = 0; shape == Shape.MANY_KEYS && index < 3 * RowSelection.BLOCK_RUNS; index++) {
+                    keys.add(Integer.toString(index));
+                }
                 Collections.shuffle(keys, random);
                 long startNanos = timeNanos;
                 long endNanos = startNanos;
@@ -213,6 +220,7 @@ class FrameGroupTest {
         private int drawRunLength() {
             return switch (shape) {
                 case SHORT_RUNS -> random.nextInt(random.nextInt(6) == 0 ? 30 : 4);
+                case MANY_KEYS -> random.nextInt(random.nextInt(20) == 0 ? 20 : 3);
                 case RARE_KEYS -> random.nextInt(16);
                 case LONG_RUNS -> random.nextInt(120);
                 case LONG_FRAMES, MANY_ROWS -> random.nextInt(random.nextBoolean() ? 600 : 8);

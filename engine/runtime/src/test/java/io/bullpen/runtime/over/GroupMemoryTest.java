@@ -57,7 +57,7 @@ class GroupMemoryTest {
         harness.runStep(STEP, drawRows(3 * frameRows, filters, 0.9));
 
         // A row has 3 bytes of time, 2 of value and 6 bits.
-        assertThat(measureBytes(harness)).isBetween(5L * frameRows, 8L * frameRows);
+        assertThat(measureBytes(harness)).isBetween(5L * frameRows, 25L * frameRows / 4);
         assertThat(harness.getGroup().getRetainedBytes()).isLessThan(frameRows / 2);
     }
 
@@ -70,17 +70,17 @@ class GroupMemoryTest {
         harness.runStep(STEP, drawRows(3 * frameRows, List.of(), 0));
 
         // A row has 3 bytes of time and 2 of value.
-        assertThat(measureBytes(harness)).isBetween(3L * frameRows / 2, 6L * frameRows);
+        assertThat(measureBytes(harness)).isBetween(3L * frameRows / 2, 11L * frameRows / 2);
     }
 
     /** A checkpoint repeats the record of each changed key, which lists all its chunks. */
     @ParameterizedTest
-    @CsvSource({"100000, 128000, 140, 4000", "1000, 1600, 10, 600"})
+    @CsvSource({"100000, 128000, 140, 3600", "1000, 1600, 10, 560"})
     void checkpointsOnlyTheChangedPagesOfAFrame(int frameRows, int oldRowCount, int newRowCount, long maxBytes) {
         GroupHarness harness = createHarness(
                 OverPlans.createCall(AggregateFunction.SUM, INTEGER, new Frame(Frame.Unit.ROWS, frameRows), 0));
         harness.runStep(STEP, drawRows(oldRowCount, List.of(), 0));
-        assertThat(measureCheckpointBytes(harness)).isBetween(7L * frameRows / 4, 7L * frameRows / 2);
+        assertThat(measureCheckpointBytes(harness)).isBetween(7L * frameRows / 4, 11L * frameRows / 4);
 
         harness.runStep(STEP, drawRows(newRowCount, List.of(), 0));
 

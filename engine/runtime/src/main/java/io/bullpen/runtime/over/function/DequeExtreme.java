@@ -1,6 +1,5 @@
 package io.bullpen.runtime.over.function;
 
-import org.jspecify.annotations.Nullable;
 import io.bullpen.data.Vector;
 import io.bullpen.plan.expression.AggregateFunction;
 import io.bullpen.plan.expression.Expression;
@@ -19,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * MIN or MAX, from deques that have yet to receive the tile. The extreme of a frame is in the stored deque, in a second deque of

@@ -1,10 +1,10 @@
 package io.bullpen.runtime.over.history;
 
-import io.bullpen.runtime.over.block.RowSelection;
 import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.ByteWriter;
 import io.bullpen.plan.expression.Frame;
+import io.bullpen.runtime.over.block.RowSelection;
 import io.bullpen.state.Memory;
 import io.bullpen.state.RecordTable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -96,7 +96,8 @@ public final class ExtremeDeques implements KeyedStructure {
     public long[] findDeques(RowSelection selection, boolean appends) {
         addresses = LongArrays.grow(addresses, selection.getRunCount(), 0);
         if (appends && !unbounded) {
-            records.writeRecords(selection.getKeyIds(), selection.getRunCount(), HEADER_BYTES + initialCapacity, addresses);
+            records.writeRecords(
+                    selection.getKeyIds(), selection.getRunCount(), HEADER_BYTES + initialCapacity, addresses);
         } else {
             records.readRecords(selection.getKeyIds(), selection.getRunCount(), addresses);
         }
@@ -150,7 +151,12 @@ public final class ExtremeDeques implements KeyedStructure {
             removeEntriesBefore(record, ordinal);
             if (ranks.highWords[row] != Ranks.NONE) {
                 record = pushEntry(
-                        selection.getKeyIds()[run], record, ranks.highWords[row], ranks.lowWords[row], times[row], numberOffset + row);
+                        selection.getKeyIds()[run],
+                        record,
+                        ranks.highWords[row],
+                        ranks.lowWords[row],
+                        times[row],
+                        numberOffset + row);
             }
             long entry = findEntry(getFront(record), getEnd(record), ordinal, startNanos);
             boolean empty = entry == getEnd(record);

@@ -1,7 +1,6 @@
 package io.bullpen.runtime.over.history;
 
 import static io.bullpen.runtime.over.block.RowSelection.BLOCK_RUNS;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import static io.bullpen.runtime.over.history.ChunkLog.CHUNK_ROWS;
 
 import io.bullpen.runtime.BufferPool;
@@ -11,6 +10,7 @@ import io.bullpen.runtime.over.block.RowSelection;
 import io.bullpen.runtime.over.block.ValueArray;
 import io.bullpen.state.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.function.Function;
 import java.util.function.IntConsumer;

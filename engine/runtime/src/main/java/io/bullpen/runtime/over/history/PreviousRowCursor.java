@@ -1,6 +1,7 @@
 package io.bullpen.runtime.over.history;
 
 import static io.bullpen.runtime.over.block.RowSelection.BLOCK_RUNS;
+
 import io.bullpen.plan.expression.Expression;
 import io.bullpen.runtime.over.block.RowSelection;
 import io.bullpen.runtime.over.block.ValueArray;

@@ -1,7 +1,7 @@
 package io.bullpen.runtime.over.history;
 
-import static io.bullpen.runtime.over.block.RowSelection.BLOCK_RUNS;
 import static io.bullpen.runtime.MaskKernels.LONGS;
+import static io.bullpen.runtime.over.block.RowSelection.BLOCK_RUNS;
 
 import io.bullpen.plan.expression.Frame;
 import io.bullpen.plan.expression.WindowGrid;
