@@ -165,3 +165,12 @@ The median step is within about three times of the stricter limit. A query of on
 
 An earlier ten-minute run of the main job, on 4 and 4 workers before 8086b49e, had a median of 0.76 s and a worst query's p99 of 3.3 s, with six promotions. One of its four clients had not finished its verification.
 The round cost 401 core-hours.
+
+## Third round: questions
+
+These were written before the runs. Each needs separate networks, separate compilers, or more than 32 cores.
+
+1. Which rate of the options workload do 64 worker cores hold within 2 s, what limits it, and what does a lost worker cost?
+2. Do 200 one-core workers recover from their start once a backlog stops the remedies for slow workers? What do their first seconds and their warm steps wait for?
+3. Is a produce request to a delayed broker slow because of the sockets' windows, or because of its round trips?
+4. On the release's code, do the main job and mix 42864 hold 2 s for ten minutes?

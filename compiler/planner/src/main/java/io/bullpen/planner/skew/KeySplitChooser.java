@@ -23,6 +23,9 @@ public final class KeySplitChooser {
     /** Splitting adds stages, which a smaller gain does not repay. */
     private static final double MIN_GAIN_TO_SPLIT = 1.1;
 
+    /** Applies while the threads have time to spare. A split also pauses the steps once, and keeps shards from resuming after a failure. */
+    private static final double MIN_GAIN_WITH_HEADROOM = 1.3;
+
     private static final double MIN_GAIN_TO_REPLACE = 1.15;
     /** The gain for which it splits more keys, or the keys of one more exchange. */
     private static final double MIN_GAIN_TO_WIDEN = 1.01;
@@ -49,28 +52,32 @@ public final class KeySplitChooser {
         return rows.countRecentRows() >= MIN_SAMPLED_ROWS_PER_TASK * taskCount;
     }
 
-    /** Returns {@code current}, or the splits that should replace it. {@code readerOfPartition} gives a shard. */
+    /**
+     * Returns {@code current}, or the splits that should replace it. {@code readerOfPartition} gives a shard. With {@code hasHeadroom},
+     * only a large gain justifies the first split.
+     */
     public static List<KeySplit> chooseSplits(
             PlanCosts costs,
             RecentRows rows,
             List<Integer> tasksByShard,
             IntUnaryOperator readerOfPartition,
-            List<KeySplit> current) {
+            List<KeySplit> current, boolean hasHeadroom) {
 
         int taskCount = tasksByShard.size();
         List<SplittableLoad> parts = new ArrayList<>();
         parts.add(new ReaderLoad(costs, rows, taskCount, readerOfPartition, current));
         costs.routings()
                 .forEach(routing -> parts.add(new RoutingLoad(routing, costs.table(), rows, taskCount, current)));
-        return new KeySplitChooser(parts, tasksByShard, costs.evenNanos()).reviseSplits(current);
+        return new KeySplitChooser(parts, tasksByShard, costs.evenNanos())
+.reviseSplits(current, hasHeadroom ? MIN_GAIN_WITH_HEADROOM : MIN_GAIN_TO_SPLIT);
     }
 
     /** Below, a list of optional splits has one element for each of {@code parts}. */
-    private List<KeySplit> reviseSplits(List<KeySplit> current) {
+    private List<KeySplit> reviseSplits(List<KeySplit> current, double minGain) {
         List<Optional<KeySplit>> best = searchSplits();
         double bestLoad = predictLoad(best);
         double unsplitLoad = predictLoad(Collections.nCopies(parts.size(), Optional.empty()));
-        if (unsplitLoad <= (current.isEmpty() ? MIN_GAIN_TO_SPLIT : 1) * bestLoad) {
+        if (unsplitLoad <= (current.isEmpty() ? minGain : 1) * bestLoad) {
             return List.of();
         }
         boolean keepsCurrent = !current.isEmpty()

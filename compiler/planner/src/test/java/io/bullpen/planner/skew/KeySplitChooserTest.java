@@ -33,6 +33,7 @@ class KeySplitChooserTest {
     private PlanCosts costs;
     private double firstPartitionExcess;
     private int shardsPerTask = 1;
+    private boolean hasHeadroom;
 
     @BeforeEach
     void planFramesBySymbol() throws IOException {
@@ -90,6 +91,17 @@ class KeySplitChooserTest {
 
         assertThat(!chooseSplits(shardCount, "A", hotShare, List.of()).isEmpty())
                 .isEqualTo(expectedSplit);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 0.2, false", "4, 0.5, true", "64, 0.08, true"})
+    void splitsOnlyForALargeGainWhileThreadsHaveHeadroom(int taskCount, double hotShare, boolean expectedSplit) {
+        List<KeySplit> saturatedSplits = chooseSplits(taskCount, "A", hotShare, List.of());
+        assertThat(saturatedSplits).isNotEmpty();
+        hasHeadroom = true;
+
+        assertThat(!chooseSplits(taskCount, "A", hotShare, List.of()).isEmpty()).isEqualTo(expectedSplit);
+        assertThat(chooseSplits(taskCount, "A", hotShare, saturatedSplits)).isSameAs(saturatedSplits);
     }
 
     @Test
@@ -175,7 +187,7 @@ class KeySplitChooserTest {
                         .mapToObj(shard -> shard / shardsPerTask)
                         .toList(),
                 partition -> partition,
-                current);
+                current, hasHeadroom);
     }
 
     /** Rows that have one value in all their columns. */

@@ -49,8 +49,12 @@ public final class GraphSwitcher {
     private final List<Consumer<TaskGraph>> pendingRestores = new ArrayList<>();
 
     private @Nullable TaskGraph graph;
+    private @Nullable PreparedGraph prepared;
     private long revisedWork;
     private Phase phase = Phase.OUTDATED;
+
+    /** A graph that has run no step, for a plan that may still change. */
+    private record PreparedGraph(PhysicalPlan plan, TaskGraph graph) {}
 
     private enum Phase {
         CURRENT,
@@ -77,6 +81,25 @@ public final class GraphSwitcher {
 
     void addState(List<StoredState> filesByTask) {
         pendingRestores.add(next -> filesByTask.forEach(next::restoreState));
+    }
+
+    /**
+     * Builds the graph that the first step from {@code start} needs unless the plan changes, so that the first records do not wait
+     * for that. It does nothing if the graph would have state to restore.
+     */
+    void prepareFirstGraph(Catalog catalog, Position start) {
+        List<QueryEntry> entries = listQueriesWithState(catalog, start);
+        if (graph == null
+                && task.dataflow().primary()
+                && task.getCheckpoint().taskStates().isEmpty()
+&& task.getCheckpoint().indexFiles().isEmpty()
+                && catalog.listMerges(task.id().dataflowId()).isEmpty()
+                && entries.stream().allMatch(entry -> entry.transfer().source() == null)) {
+            List<StandingQuery> queries = entries.stream().map(QueryEntry::query).toList();
+            PhysicalPlan plan = planCache.getPlan(catalog, task.dataflow(), queries, start.timeNanos());
+            prepared = new PreparedGraph(
+                    plan, OperatorGraph.create(plan, planCache.bindReferenceRows(queries), context));
+        }
     }
 
     /** Continues with the operators of the previous generation. */
@@ -235,9 +258,16 @@ public final class GraphSwitcher {
 
         PhysicalPlan plan = planCache.getPlan(catalog, task.dataflow(), queries, timeNanos);
         Map<String, ReferenceRows> referenceRows = planCache.bindReferenceRows(queries);
-        graph = graph == null
-                ? OperatorGraph.create(plan, referenceRows, context)
-                : graph.switchPlan(plan, referenceRows);
+        if (prepared != null) {
+            graph = prepared.plan().equals(plan)
+                    ? prepared.graph()
+                    : prepared.graph().switchPlan(plan, referenceRows);
+            prepared = null;
+        } else {
+            graph = graph == null
+                    ? OperatorGraph.create(plan, referenceRows, context)
+                    : graph.switchPlan(plan, referenceRows);
+        }
         return graph;
     }
 }

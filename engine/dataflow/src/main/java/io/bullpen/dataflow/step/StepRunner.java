@@ -178,6 +178,8 @@ public final class StepRunner {
     public void onCatalog(Catalog newCatalog) {
         if (catalog.equals(Catalog.EMPTY) && finishedStep < resumption.getLastStep() && resumed == null) {
             firstCatalog = newCatalog;
+        } else if (catalog.equals(Catalog.EMPTY) && pendingSteps.isEmpty()) {
+            graphs.prepareFirstGraph(newCatalog, announcedEnd);
         }
         catalog = newCatalog;
         advanceSteps();

@@ -1,5 +1,15 @@
 package io.bullpen.dataflow.warmup;
 
+import io.bullpen.data.TypeKind;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.physical.Routing;
+import io.bullpen.plan.physical.PhysicalOperator;
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.planner.Planner;
+import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.plan.physical.KeySplit;
+import java.util.TreeSet;
+import java.util.Set;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.ReferenceEntry;
@@ -43,12 +53,22 @@ public final class PlanWarmer {
     private static final int STEP_COUNT = 130;
     private static final int STEPS_PER_CHECKPOINT = 10;
     private static final int STEPS_PER_TIMED_STEP = 7;
+    private static final int STEPS_PER_PLAN = 2 * STEPS_PER_CHECKPOINT;
+
+    /** Fewer tasks rarely split a key, and code that has seen only one plan is faster. */
+    private static final int MIN_SPLITTING_TASK_COUNT = 3;
+
+    private static final int SPLIT_KEY_COUNT = 4;
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     private final List<TaskGraph> graphs = new ArrayList<>();
     /** For each task and stream, the rows of a step. */
     private final List<List<Function<Step, TaskGraph.SourceRows>>> sourcesByTask = new ArrayList<>();
 
+    /** The plans that the graphs take in turn. */
+    private final List<PhysicalPlan> plans = new ArrayList<>();
+
+    private final Map<String, ReferenceRows> references;
     private long outputRowCount;
 
     public PlanWarmer(
@@ -61,9 +81,15 @@ public final class PlanWarmer {
         List<StandingQuery> queries = catalog.listRunningQueries(dataflow.id(), LATEST_NANOS);
         PhysicalPlan plan = cache.getPlan(catalog, dataflow, queries, LATEST_NANOS);
         List<ReferenceEntry> tables = catalog.listJoinedTables(queries);
-        Map<String, ReferenceRows> references = tables.stream()
+        references = tables.stream()
                 .collect(Collectors.toMap(entry -> entry.table().name(), ReferenceEntry::getNewestVersion));
         StringDictionary strings = collectStrings(tables);
+        plans.add(plan);
+        PlanChoices choices = catalog.getPlan(dataflow.id()).getChoices(LATEST_NANOS);
+        List<KeySplit> splits = listSyntheticSplits(plan, strings);
+        if (!splits.isEmpty() && dataflow.listCopies().stream().anyMatch(copy -> copy.tasks().size() >= MIN_SPLITTING_TASK_COUNT)) {
+            plans.add(Planner.buildPlan(plan.listStreams(), queries, choices.withKeySplits(splits)));
+        }
         List<ExchangeResources> resources = List.of(new ExchangeResources(), new ExchangeResources());
         IntStream.range(0, TASK_COUNT).forEach(task -> {
             var location = new TaskLocation(task, TASK_COUNT, other -> other / 2 == task / 2);
@@ -106,6 +132,10 @@ public final class PlanWarmer {
                     outputs.add(runStage(task, stage, step, sent));
                 }
             }
+            if (plans.size() > 1 && number % STEPS_PER_PLAN == 0) {
+                PhysicalPlan next = plans.get(number / STEPS_PER_PLAN % plans.size());
+                graphs.replaceAll(graph -> graph.switchPlan(next, references));
+            }
         }
         return outputRowCount;
     }
@@ -133,6 +163,27 @@ public final class PlanWarmer {
             graph.writeState(stage).release();
         }
         return output;
+    }
+
+    /** Returns a split of the most frequent synthetic values for each exchange by one string column. */
+    private static List<KeySplit> listSyntheticSplits(PhysicalPlan plan, StringDictionary strings) {
+        List<KeySplit.SplitKey> keys = IntStream.range(0, SPLIT_KEY_COUNT)
+                .mapToObj(code -> new KeySplit.SplitKey(strings.getString(code), SyntheticRows.computeShare(code)))
+                .toList();
+        Set<String> names = new TreeSet<>();
+        for (PhysicalNode node : plan.nodes()) {
+            if (node.operator() instanceof PhysicalOperator.Exchange exchange
+                    && exchange.routing() instanceof Routing.ByHash routing
+                    && routing.keys().size() == 1
+                    && routing.keys().getFirst() instanceof ColumnReference column
+                    && column.type().kind() == TypeKind.VARCHAR) {
+                names.add(column.name());
+            }
+        }
+        return plan.listStreams().getFirst().columns().stream()
+                .filter(column -> names.contains(column.name()))
+                .map(column -> new KeySplit(column.name(), keys))
+                .toList();
     }
 
     /** Starts with the primary keys of the reference tables, so that joins find matches. */

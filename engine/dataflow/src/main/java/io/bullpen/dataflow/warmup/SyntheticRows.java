@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.warmup;
 
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
@@ -21,6 +22,9 @@ final class SyntheticRows implements TaskGraph.SourceRows {
     static final int BATCH_ROWS = 1024;
 
     private static final int BATCHES_PER_STEP = 8;
+
+    /** Compiled code that has seen no NULL is discarded at the first one. */
+    private static final int ROWS_PER_NULL = 50;
 
     private final StreamTable table;
     private final int partition;
@@ -44,6 +48,11 @@ final class SyntheticRows implements TaskGraph.SourceRows {
         }
     }
 
+    /** Returns the share of the rows whose strings have {@code code}. */
+    static double computeShare(int code) {
+        return Math.log((code + 2.0) / (code + 1)) / Math.log(VALUE_COUNT);
+    }
+
     /** Returns this object, which then has the rows of {@code next}. */
     TaskGraph.SourceRows beginStep(Step next) {
         step = next;
@@ -65,6 +74,10 @@ final class SyntheticRows implements TaskGraph.SourceRows {
             long stringCode = drawNumber() - 1;
             for (int index = 0; index < table.columns().size(); index++) {
                 columns.get(index).getWords()[row] = drawWord(columns.get(index).getType(), timeNanos, stringCode);
+                Column column = table.columns().get(index);
+                if (column.nullable() && column.type().kind() != TypeKind.TIMESTAMP) {
+                    columns.get(index).setMark(row, random.nextInt(ROWS_PER_NULL) == 0 ? Vector.NULL : Vector.PRESENT);
+                }
             }
             columns.getLast().getWords()[row] = sequences.toSequence(partition, nextOffset++);
         }

@@ -29,6 +29,9 @@ public record PlanAdapter(
     private static final Logger LOGGER = LoggerFactory.getLogger(PlanAdapter.class);
     private static final int POLL_MILLIS = 250;
 
+    /** The share of a dataflow's threads that may be busy while it has headroom. */
+    private static final double MAX_LIGHT_UTILIZATION = 0.5;
+
     public void start() {
         term.repeatWithDelay(POLL_MILLIS, this::adaptNextDataflow);
     }
@@ -65,6 +68,9 @@ public record PlanAdapter(
             return current;
         }
         int shardCount = generation.countShards();
+        double busyThreads = control.getStatus().listTasks(dataflow).stream()
+                .mapToDouble(task -> task.performance().busyThreads())
+                .sum();
         StreamEntry stream = control.getStatistics().findBusiestStream(catalog, dataflow);
         return samples.findRecentRows(dataflow.id(), stream.table())
                 .filter(rows -> KeySplitChooser.hasEnoughSamples(rows, shardCount))
@@ -77,7 +83,8 @@ public record PlanAdapter(
                                         .mapToObj(generation.createShardMap()::getTask)
                                         .toList(),
                                 partition -> stream.getReaderShard(partition, shardCount),
-                                current)))
+                                current,
+                                busyThreads <= MAX_LIGHT_UTILIZATION * shardCount)))
                 .orElse(current);
     }
 

@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
 final class SpeedComparison {
     private static final Logger LOGGER = LoggerFactory.getLogger(SpeedComparison.class);
 
+    /** A dataflow with more tasks has no replicas, so it replaces all of its workers for one. */
+    static final int MAX_FEW_TASKS = 32;
+
     private final Collection<Member> members;
 
     /** The slow workers whose state has fit into the memory of the others. Later growth does not bring them back. */
@@ -38,10 +41,20 @@ final class SpeedComparison {
         // A saturated network delays the replies of all workers that have tasks, and of no others.
         long medianRoundTripMillis =
                 (long) -findUpperMedian(assigned.size() > 1 ? assigned : running, speed -> -speed.getRoundTripMillis());
+        boolean hasManyTasks = assigned.stream()
+                .flatMap(member -> member.getHeartbeat().tasks().stream())
+                .anyMatch(task -> task.taskIndex() >= MAX_FEW_TASKS);
         for (Member member : running) {
             WorkerSpeed speed = member.getSpeed();
             boolean wasSlow = speed.isSlow();
-            speed.compareWithMedian(medianSpeed, medianRoundTripMillis);
+            boolean wasDegraded = speed.isDegraded();
+            speed.compareWithMedian(medianSpeed, medianRoundTripMillis, hasManyTasks);
+            if (speed.isDegraded() && !wasDegraded) {
+                LOGGER.debug(
+                        "Worker {} is degraded: it {}",
+                        member.getIdentity().id(),
+                        speed.describePerformance().slowness());
+            }
             if (speed.isSlow() && !wasSlow) {
                 LOGGER.warn(
                         "Worker {} {}",

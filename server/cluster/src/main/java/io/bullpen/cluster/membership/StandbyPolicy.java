@@ -89,6 +89,10 @@ final class StandbyPolicy {
         boolean failed = membership.hasFailed(dataflow.id(), active);
         Stream<Generation> candidates = active.standbys().stream()
                 .filter(standby -> !isSuspected.test(standby) && !membership.hasFailed(dataflow.id(), standby));
+        // During a backlog the standby is no further, and its successor would replay the backlog on cold workers.
+        if (!failed && active.tasks().size() > SpeedComparison.MAX_FEW_TASKS && hasBacklog(dataflow, status)) {
+            return Optional.empty();
+        }
         if (!failed && !isSuspected.test(active)) {
             return pollFasterStandby(
                     dataflow,

@@ -25,6 +25,12 @@ final class WorkerSpeed {
     /** Healthy machines differ by less, with their hyperthreads and their generations. */
     private static final double MAX_SLOW_SPEED = 0.55;
 
+    /** Among many machines one is always below {@link #MAX_SLOW_SPEED}, and each remedy then moves all tasks. */
+    private static final double MAX_SLOW_SPEED_AMONG_MANY = 0.3;
+
+    /** A small worker answers late while it is busy, which among many is no exception either. */
+    private static final int MAX_EXTRA_MILLIS_AMONG_MANY = 500;
+
     private static final double MIN_RECOVERED_SPEED = 0.7;
 
     /** The part of the time that a worker may lose for good. So a slower machine with little to do keeps its tasks. */
@@ -59,6 +65,7 @@ final class WorkerSpeed {
     private double utilization;
     private double lossMillis;
     private long extraRoundTripMillis;
+    private boolean amongMany;
     private double degradedMillis;
     private boolean slow;
     private int relapseCount;
@@ -102,8 +109,9 @@ final class WorkerSpeed {
         return clock.getElapsedMillis() - latestMillis > maxAgeMillis ? 0 : Math.min(averageSpeed, latestSpeed);
     }
 
-    /** Judges the samples since the previous call. */
-    void compareWithMedian(double medianSpeed, long medianRoundTripMillis) {
+    /** Judges the samples since the previous call. {@code hasManyTasks} is true if a dataflow has too many tasks for replicas. */
+    void compareWithMedian(double medianSpeed, long medianRoundTripMillis, boolean hasManyTasks) {
+        amongMany = hasManyTasks;
         extraRoundTripMillis = getRoundTripMillis() - medianRoundTripMillis;
         for (CpuSample sample : pendingSamples) {
             judgeSample(sample, medianSpeed > 0 ? Math.min(1, sample.computeSpeed() / medianSpeed) : 1);
@@ -136,7 +144,7 @@ final class WorkerSpeed {
         double elapsedMillis = sample.elapsedMicros() / 1e3;
         relativeSpeed = updateAverage(relativeSpeed, speed, sample);
         utilization = updateAverage(utilization, sample.computeUtilization(), sample);
-        double loss = speed > MAX_SLOW_SPEED
+        double loss = speed > (amongMany ? MAX_SLOW_SPEED_AMONG_MANY : MAX_SLOW_SPEED)
                 ? 0
                 : Math.min(1 - speed, sample.computeStalledShare() + sample.computeUtilization() * (1 - speed));
         lossMillis = Math.clamp(lossMillis + (loss - TOLERATED_LOSS) * elapsedMillis, 0, MAX_LOSS_MILLIS);
@@ -166,7 +174,7 @@ final class WorkerSpeed {
     }
 
     private boolean hasSlowLink() {
-        return extraRoundTripMillis > RoundTrips.MAX_EXTRA_MILLIS;
+        return extraRoundTripMillis > (amongMany ? MAX_EXTRA_MILLIS_AMONG_MANY : RoundTrips.MAX_EXTRA_MILLIS);
     }
 
     private @Nullable String describeSlowness() {

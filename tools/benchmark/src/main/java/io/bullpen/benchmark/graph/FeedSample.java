@@ -79,7 +79,7 @@ record FeedSample(int taskCount, SampleWindow window, StreamStatistics statistic
                         .mapToObj(shard -> shard % workerCount)
                         .toList(),
                 partition -> GraphTasks.getReaderTask(partition, taskCount),
-                List.of()));
+                List.of(), /* hasHeadroom= */ false));
     }
 
     static ByteWriter[] createPartitions() {
