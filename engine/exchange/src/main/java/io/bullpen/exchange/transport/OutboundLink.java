@@ -26,6 +26,9 @@ final class OutboundLink {
     /** A congested network drops some of them. */
     private static final int PROBE_COUNT = 3;
 
+    /** With more links it sends one probe at a time. All neighbors of a slow node probe it, and each probe costs it a TLS handshake. */
+    private static final int MAX_LINKS_FOR_PARALLEL_PROBES = 16;
+
     private final long linkId = LINK_IDS.nextLong();
     private final String address;
     private final InetSocketAddress unresolvedAddress;
@@ -92,7 +95,8 @@ final class OutboundLink {
     }
 
     private void probePeer(Runnable answerListener) {
-        for (int index = 0; index < PROBE_COUNT; index++) {
+        int probeCount = linkCount.getAsInt() > MAX_LINKS_FOR_PARALLEL_PROBES ? 1 : PROBE_COUNT;
+        for (int index = 0; index < probeCount; index++) {
             var _ = connector
                     .apply(new ConnectionProbe(settings.failureTimeout(), answerListener))
                     .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int)

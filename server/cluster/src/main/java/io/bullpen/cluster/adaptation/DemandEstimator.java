@@ -161,7 +161,7 @@ final class DemandEstimator {
                 ? Math.max(
                         chooseTaskCount(current.taskCount(), peakCores, workerThreads.getSum()),
                         Math.min(limitToHalf(writerThreads, workerThreads), current.taskCount()))
-                : chooseFirstTaskCount(peakCores, writerThreads, workerThreads);
+                : chooseFirstTaskCount(peakCores, slowdown, writerThreads, workerThreads);
         int reservedCount = started ? current.minTaskCount() : (int) Math.ceil(START_CPU_HEADROOM * peakCores);
         reservedCount = lightWindowCount >= MIN_LIGHT_WINDOW_COUNT ? 0 : reservedCount;
         return newPeak
@@ -169,12 +169,14 @@ final class DemandEstimator {
                 : new TaskDemand(taskCount, reservedCount, current.peakRate(), current.peakEpochMillis());
     }
 
-    private int chooseFirstTaskCount(double peakCores, double writerThreads, IntSummaryStatistics workerThreads) {
+    private int chooseFirstTaskCount(double peakCores, double slowdown, double writerThreads, IntSummaryStatistics workerThreads) {
         // The first sample of real records revises the estimate, which must not move a dataflow at the peak of its
         // start.
         double cores = SIGNIFICANT_RATIO * peakCores;
-        double cautiousThreads =
-                CPU_HEADROOM * cores > MIN_TASK_COUNT ? UNKNOWN_HARDWARE_RATIO * CPU_HEADROOM * cores : 0;
+        // The slowdown of the smallest workers covers unknown hardware too, and each further one may be the slowest.
+        double cautiousThreads = CPU_HEADROOM * cores > MIN_TASK_COUNT && slowdown <= UNKNOWN_HARDWARE_RATIO
+                ? UNKNOWN_HARDWARE_RATIO * CPU_HEADROOM * cores
+                : 0;
         return Math.max(
                 chooseTaskCount(0, cores, workerThreads.getSum()),
                 limitToHalf(Math.max(cautiousThreads, writerThreads), workerThreads));

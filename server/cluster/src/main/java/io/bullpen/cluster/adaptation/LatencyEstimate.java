@@ -88,7 +88,11 @@ public final class LatencyEstimate {
     }
 
     boolean hasRecentCut() {
-        return lastCutMillis + TARGET_MILLIS > nowMillis;
+        return hasCutWithin(TARGET_MILLIS);
+    }
+
+    boolean hasCutWithin(long durationMillis) {
+        return lastCutMillis + durationMillis > nowMillis;
     }
 
     public boolean isLow() {

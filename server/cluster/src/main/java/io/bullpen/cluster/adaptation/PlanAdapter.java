@@ -1,5 +1,6 @@
 package io.bullpen.cluster.adaptation;
 
+import java.util.Objects;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
@@ -28,6 +29,7 @@ public record PlanAdapter(
         Scope term) {
     private static final Logger LOGGER = LoggerFactory.getLogger(PlanAdapter.class);
     private static final int POLL_MILLIS = 250;
+    private static final int MIN_AGE_MILLIS_PER_TASK = 250;
 
     /** The share of a dataflow's threads that may be busy while it has headroom. */
     private static final double MAX_LIGHT_UTILIZATION = 0.5;
@@ -51,7 +53,8 @@ public record PlanAdapter(
             if (!chosen.equals(current)
                     && !estimate.isRecovering()
                     && !estimate.isWarmingUp()
-                    && !estimate.hasRecentCut()) {
+                    && !estimate.hasRecentCut()
+                    && (current.isEmpty() || !estimate.hasCutWithin(computeMinAgeMillis(dataflow)))) {
                 estimate.recordCut();
                 return recordSplits(dataflow.id(), chosen).exceptionally(failure -> {
                     LOGGER.warn("Dataflow {} keeps its plan version: {}", dataflow.id(), failure.toString());
@@ -60,6 +63,12 @@ public record PlanAdapter(
             }
         }
         return CompletableFuture.completedFuture(null);
+    }
+
+    /** Returns the time for which a split stays. A change pauses the steps until the slowest task has built its graph. */
+    private static long computeMinAgeMillis(DataflowEntry dataflow) {
+        return (long) MIN_AGE_MILLIS_PER_TASK
+                * Objects.requireNonNull(dataflow.generation()).tasks().size();
     }
 
     private List<KeySplit> chooseSplits(Catalog catalog, DataflowEntry dataflow, List<KeySplit> current) {

@@ -50,6 +50,7 @@ final class ManagedDataflow {
     private final FailoverPolicy failover;
     private final ReplicaPolicy replicas;
     private final Promotion promotion;
+    private final FirstPlacement firstPlacement;
     private StandbyPolicy standbys;
     private TopicIsolation isolation;
     private List<NodeMessage.GenerationFailure> queryFailures = List.of();
@@ -73,6 +74,7 @@ final class ManagedDataflow {
         this.preparationListener = preparationListener;
         var linkBackoff = new LinkBackoff(term);
         standbyPolicyFactory = () -> new StandbyPolicy(term, membership, preparer, linkBackoff, sender);
+        firstPlacement = new FirstPlacement(term);
         suspended = new SuspendedGeneration(term, membership);
         mover = new ShardMover(term, membership, preparer, sender);
         policy = new RestartPolicy(term, membership, backoff);
@@ -224,6 +226,9 @@ final class ManagedDataflow {
             backoff.onRunning(checkpointed, term.getElapsedMillis());
         }
         SlotAllocator slots = allocator.get();
+        if (firstPlacement.pollRevision(dataflow, active, status, slots)) {
+            return proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED);
+        }
         if (mover.appliesTo(catalog, dataflow, active, slots)) {
             if (!mover.pollSwitch(catalog, dataflow, active, status, slots)) {
                 return List.of();
@@ -332,7 +337,7 @@ final class ManagedDataflow {
         }
         boolean runs =
                 dataflow.error() == null && prepared.error() == null && backoff.allowsStart(term.getElapsedMillis());
-        List<Generation.TaskSlot> tasks = runs ? allocator.chooseRestartSlots() : List.of();
+        List<Generation.TaskSlot> tasks = runs ? firstPlacement.chooseSlots(allocator) : List.of();
         if (!tasks.isEmpty()) {
             backoff.onStart(term.getElapsedMillis());
         }

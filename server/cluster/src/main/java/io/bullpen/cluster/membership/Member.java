@@ -86,6 +86,7 @@ final class Member {
         boolean current = next.catalogVersion() >= catalogVersion && next.connectedToLog();
         detector.onHeartbeat(next, current || next.catalogVersion() > heartbeat.catalogVersion(), leaderConnectedToLog);
         heartbeat = next;
+        speed.addSustainedSample(next.cpu());
         if (!isWarmingWithoutRecords()) {
             speed.addSample(next.cpu());
         }

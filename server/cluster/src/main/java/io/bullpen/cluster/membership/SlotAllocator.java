@@ -95,7 +95,15 @@ final class SlotAllocator {
 
     /** Returns the slots for a restart. It prefers the previous workers, which have compiled the plan. */
     List<Generation.TaskSlot> chooseRestartSlots() {
-        Set<String> workerIds = dataflow.proposeGeneration().listWorkerIds();
+        return chooseSlots(dataflow.proposeGeneration().listWorkerIds());
+    }
+
+    /** Returns the slots for a restart that keeps nothing of its predecessor. Among many workers, those are the fastest. */
+    List<Generation.TaskSlot> chooseFirstSlots() {
+        return chooseSlots(Set.of());
+    }
+
+    private List<Generation.TaskSlot> chooseSlots(Set<String> workerIds) {
         return createSlots(chooseThreads(_ -> true, thread -> workerIds.contains(thread.getWorkerId()) ? 0 : 1));
     }
 

@@ -80,7 +80,7 @@ final class SpeedComparison {
 
     /**
      * Returns the available workers that together are fastest. Tasks get equal work, so the speed of a set is that of its
-     * slowest worker, times its threads.
+     * slowest worker, times its threads. If there are many, the fastest come first.
      */
     List<Member> selectWorkers() {
         List<Member> selected =
@@ -107,6 +107,9 @@ final class SpeedComparison {
                     : 0;
         }
         selected.removeAll(Set.copyOf(slowestFirst.subList(0, omittedCount)));
+        if (selected.size() > 2 * MAX_FEW_TASKS) {
+            selected.sort(Comparator.comparingDouble(member -> -member.getSpeed().getSustainedSpeed()));
+        }
         return selected;
     }
 

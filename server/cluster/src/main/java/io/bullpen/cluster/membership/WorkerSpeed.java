@@ -54,6 +54,7 @@ final class WorkerSpeed {
     private static final ExponentialBackoff PROBATION = new ExponentialBackoff(10_000, 6);
     private static final int RELAPSE_MEMORY_MILLIS = 1_800_000;
     private static final double AVERAGING_MILLIS = 2000;
+    private static final double SUSTAINED_AVERAGING_MILLIS = 10_000;
 
     private final Scheduler clock;
     private final List<CpuSample> pendingSamples = new ArrayList<>();
@@ -61,6 +62,7 @@ final class WorkerSpeed {
     private double latestSpeed;
     private long latestMillis;
     private double averageSpeed;
+    private double sustainedSpeed;
     private double relativeSpeed = 1;
     private double utilization;
     private double lossMillis;
@@ -89,6 +91,19 @@ final class WorkerSpeed {
             latestMillis = clock.getElapsedMillis();
             pendingSamples.add(sample);
         }
+    }
+
+    /** Takes every sample, also those of a warm-up, which show what the machine does under load. */
+    void addSustainedSample(CpuSample sample) {
+        if (sample.referenceNanos() > 0) {
+            double weight = sustainedSpeed == 0 ? 0 : Math.exp(-sample.elapsedMicros() / 1e3 / SUSTAINED_AVERAGING_MILLIS);
+            sustainedSpeed = weight * sustainedSpeed + (1 - weight) * sample.computeSpeed();
+        }
+    }
+
+    /** Returns a long average of {@link CpuSample#computeSpeed}, or 0 without a sample. */
+    double getSustainedSpeed() {
+        return sustainedSpeed;
     }
 
     /** Returns true if another probe should follow at once, because this one may be the first of a slow link. */
