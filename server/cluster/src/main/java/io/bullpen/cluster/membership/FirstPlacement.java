@@ -43,7 +43,7 @@ final class FirstPlacement {
         Set<String> workerIds = active.listWorkerIds();
         boolean moves = dataflow.primary()
                 && workerIds.size() > SpeedComparison.MAX_FEW_TASKS
-                && status.findCheckpoint(dataflow).countTasks() == 0
+                && active.recovery().checkpoint().countTasks() == 0
                 && status.listTasks(dataflow).stream()
                         .allMatch(task -> task.countUnreadRecords() == 0
                                 && task.metrics().getOrDefault(TaskMetric.ACCEPTED_RECORDS, 0L) == 0)

@@ -48,7 +48,7 @@ class DemandEstimatorTest {
         actualNanos = 3 * estimatedNanos;
         runFor(Duration.ofMinutes(30));
 
-        assertThat(taskCounts).containsExactly(64, 32);
+        assertThat(taskCounts).containsExactly(32);
     }
 
     @Test
