@@ -61,7 +61,8 @@ public final class KeySplitChooser {
             RecentRows rows,
             List<Integer> tasksByShard,
             IntUnaryOperator readerOfPartition,
-            List<KeySplit> current, boolean hasHeadroom) {
+            List<KeySplit> current,
+            boolean hasHeadroom) {
 
         int taskCount = tasksByShard.size();
         List<SplittableLoad> parts = new ArrayList<>();
@@ -69,7 +70,7 @@ public final class KeySplitChooser {
         costs.routings()
                 .forEach(routing -> parts.add(new RoutingLoad(routing, costs.table(), rows, taskCount, current)));
         return new KeySplitChooser(parts, tasksByShard, costs.evenNanos())
-.reviseSplits(current, hasHeadroom ? MIN_GAIN_WITH_HEADROOM : MIN_GAIN_TO_SPLIT);
+                .reviseSplits(current, hasHeadroom ? MIN_GAIN_WITH_HEADROOM : MIN_GAIN_TO_SPLIT);
     }
 
     /** Below, a list of optional splits has one element for each of {@code parts}. */

@@ -187,7 +187,8 @@ class KeySplitChooserTest {
                         .mapToObj(shard -> shard / shardsPerTask)
                         .toList(),
                 partition -> partition,
-                current, hasHeadroom);
+                current,
+                hasHeadroom);
     }
 
     /** Rows that have one value in all their columns. */

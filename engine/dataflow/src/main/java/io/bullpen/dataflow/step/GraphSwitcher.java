@@ -92,13 +92,14 @@ public final class GraphSwitcher {
         if (graph == null
                 && task.dataflow().primary()
                 && task.getCheckpoint().taskStates().isEmpty()
-&& task.getCheckpoint().indexFiles().isEmpty()
+                && task.getCheckpoint().indexFiles().isEmpty()
                 && catalog.listMerges(task.id().dataflowId()).isEmpty()
                 && entries.stream().allMatch(entry -> entry.transfer().source() == null)) {
-            List<StandingQuery> queries = entries.stream().map(QueryEntry::query).toList();
+            List<StandingQuery> queries =
+                    entries.stream().map(QueryEntry::query).toList();
             PhysicalPlan plan = planCache.getPlan(catalog, task.dataflow(), queries, start.timeNanos());
-            prepared = new PreparedGraph(
-                    plan, OperatorGraph.create(plan, planCache.bindReferenceRows(queries), context));
+            prepared =
+                    new PreparedGraph(plan, OperatorGraph.create(plan, planCache.bindReferenceRows(queries), context));
         }
     }
 

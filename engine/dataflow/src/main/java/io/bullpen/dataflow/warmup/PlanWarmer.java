@@ -1,20 +1,11 @@
 package io.bullpen.dataflow.warmup;
 
-import io.bullpen.data.TypeKind;
-import io.bullpen.plan.expression.ColumnReference;
-import io.bullpen.plan.physical.Routing;
-import io.bullpen.plan.physical.PhysicalOperator;
-import io.bullpen.plan.physical.PhysicalNode;
-import io.bullpen.planner.Planner;
-import io.bullpen.plan.physical.PlanChoices;
-import io.bullpen.plan.physical.KeySplit;
-import java.util.TreeSet;
-import java.util.Set;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.data.Position;
 import io.bullpen.data.StringDictionary;
+import io.bullpen.data.TypeKind;
 import io.bullpen.dataflow.graph.GraphContext;
 import io.bullpen.dataflow.graph.OperatorGraph;
 import io.bullpen.dataflow.graph.TaskGraph;
@@ -27,13 +18,22 @@ import io.bullpen.dataflow.source.LoopbackSource;
 import io.bullpen.environment.Scheduler;
 import io.bullpen.environment.log.LogLoopback;
 import io.bullpen.exchange.ExchangeResources;
+import io.bullpen.plan.expression.ColumnReference;
+import io.bullpen.plan.physical.KeySplit;
+import io.bullpen.plan.physical.PhysicalNode;
+import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
+import io.bullpen.plan.physical.PlanChoices;
+import io.bullpen.plan.physical.Routing;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.planner.Planner;
 import io.bullpen.runtime.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -87,7 +87,8 @@ public final class PlanWarmer {
         plans.add(plan);
         PlanChoices choices = catalog.getPlan(dataflow.id()).getChoices(LATEST_NANOS);
         List<KeySplit> splits = listSyntheticSplits(plan, strings);
-        if (!splits.isEmpty() && dataflow.listCopies().stream().anyMatch(copy -> copy.tasks().size() >= MIN_SPLITTING_TASK_COUNT)) {
+        if (!splits.isEmpty()
+                && dataflow.listCopies().stream().anyMatch(copy -> copy.tasks().size() >= MIN_SPLITTING_TASK_COUNT)) {
             plans.add(Planner.buildPlan(plan.listStreams(), queries, choices.withKeySplits(splits)));
         }
         List<ExchangeResources> resources = List.of(new ExchangeResources(), new ExchangeResources());

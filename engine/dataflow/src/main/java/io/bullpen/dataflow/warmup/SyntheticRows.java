@@ -1,10 +1,10 @@
 package io.bullpen.dataflow.warmup;
 
-import io.bullpen.data.TypeKind;
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
 import io.bullpen.data.StringDictionary;
+import io.bullpen.data.TypeKind;
 import io.bullpen.data.Vector;
 import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.plan.table.SequenceLayout;

@@ -169,7 +169,8 @@ final class DemandEstimator {
                 : new TaskDemand(taskCount, reservedCount, current.peakRate(), current.peakEpochMillis());
     }
 
-    private int chooseFirstTaskCount(double peakCores, double slowdown, double writerThreads, IntSummaryStatistics workerThreads) {
+    private int chooseFirstTaskCount(
+            double peakCores, double slowdown, double writerThreads, IntSummaryStatistics workerThreads) {
         // The first sample of real records revises the estimate, which must not move a dataflow at the peak of its
         // start.
         double cores = SIGNIFICANT_RATIO * peakCores;

@@ -1,6 +1,5 @@
 package io.bullpen.cluster.adaptation;
 
-import java.util.Objects;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Generation;
@@ -13,6 +12,7 @@ import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.planner.skew.KeySplitChooser;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;

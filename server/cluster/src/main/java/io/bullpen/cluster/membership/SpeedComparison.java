@@ -108,7 +108,8 @@ final class SpeedComparison {
         }
         selected.removeAll(Set.copyOf(slowestFirst.subList(0, omittedCount)));
         if (selected.size() > 2 * MAX_FEW_TASKS) {
-            selected.sort(Comparator.comparingDouble(member -> -member.getSpeed().getSustainedSpeed()));
+            selected.sort(
+                    Comparator.comparingDouble(member -> -member.getSpeed().getSustainedSpeed()));
         }
         return selected;
     }

@@ -96,7 +96,8 @@ final class WorkerSpeed {
     /** Takes every sample, also those of a warm-up, which show what the machine does under load. */
     void addSustainedSample(CpuSample sample) {
         if (sample.referenceNanos() > 0) {
-            double weight = sustainedSpeed == 0 ? 0 : Math.exp(-sample.elapsedMicros() / 1e3 / SUSTAINED_AVERAGING_MILLIS);
+            double weight =
+                    sustainedSpeed == 0 ? 0 : Math.exp(-sample.elapsedMicros() / 1e3 / SUSTAINED_AVERAGING_MILLIS);
             sustainedSpeed = weight * sustainedSpeed + (1 - weight) * sample.computeSpeed();
         }
     }

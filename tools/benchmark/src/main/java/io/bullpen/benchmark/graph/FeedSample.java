@@ -79,7 +79,8 @@ record FeedSample(int taskCount, SampleWindow window, StreamStatistics statistic
                         .mapToObj(shard -> shard % workerCount)
                         .toList(),
                 partition -> GraphTasks.getReaderTask(partition, taskCount),
-                List.of(), /* hasHeadroom= */ false));
+                List.of(),
+                /* hasHeadroom= */ false));
     }
 
     static ByteWriter[] createPartitions() {
