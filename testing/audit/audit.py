@@ -62,6 +62,7 @@ def parse_options():
         "--changes", type=split_list, default="suspend,replace,replace,create,drop,rescale", help="kinds"
     )
     parser.add_argument("--restore", action="store_true", help="finally restore the last backup, and check again")
+    parser.add_argument("--verify-queries", help="the queries that bullpen verify compares, instead of all")
     parser.add_argument("--verify-heap", default="3g", help="the heap of bullpen verify")
     parser.add_argument("--verify-keys", default="1", help="the fraction of keys that bullpen verify compares")
     return parser.parse_args()
@@ -180,9 +181,9 @@ class Audit:
     def run_checks(self, checks_by_name):
         self.stop_engine()
         pending_checks.clear()
-        pending_checks["bullpen verify"] = partial(
-            self.run_verifier, "verify", "--sample-keys", self.options.verify_keys
-        )
+        selection = ["--query", self.options.verify_queries] if self.options.verify_queries else []
+        selection += ["--sample-keys", self.options.verify_keys]
+        pending_checks["bullpen verify"] = partial(self.run_verifier, "verify", *selection)
         pending_checks.update(checks_by_name)
         with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as executor:
             for name, (has_passed, text) in zip(pending_checks, executor.map(run_check, pending_checks), strict=True):
