@@ -14,7 +14,7 @@ import sys
 import threading
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, as_completed
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
@@ -181,12 +181,11 @@ class Audit:
     def run_checks(self, checks_by_name):
         self.stop_engine()
         pending_checks.clear()
-        selection = ["--query", self.options.verify_queries] if self.options.verify_queries else []
-        selection += ["--sample-keys", self.options.verify_keys]
-        pending_checks["bullpen verify"] = partial(self.run_verifier, "verify", *selection)
         pending_checks.update(checks_by_name)
         with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as executor:
-            for name, (has_passed, text) in zip(pending_checks, executor.map(run_check, pending_checks), strict=True):
+            names_by_future = {executor.submit(run_check, name): name for name in pending_checks}
+            for future in as_completed(names_by_future):
+                name, (has_passed, text) = names_by_future[future], future.result()
                 log(f"{'passed' if has_passed else 'FAILED'} {name}: {text}")
                 if not has_passed:
                     self.failures.append(f"{name}: {text}")
@@ -196,7 +195,7 @@ class Audit:
     def run_verifier(self, command, *arguments):
         has_passed, output = self.cluster.run_command(command, *arguments)
         assert has_passed, output[-1000:]
-        return output.splitlines()[-2 if command == "verify" else -1]
+        return next(line for line in output.splitlines() if line.startswith(("Compared", "OK")))
 
     def check_acknowledgements(self, classified_trades):
         consumer = Consumer({"bootstrap.servers": self.cluster.kafka, "group.id": "audit", "log_level": 0})
@@ -226,6 +225,7 @@ class Audit:
             if find_definition(name).model
         } | {
             "statements": partial(checks.assert_equal_counts, listed_names, names),
+            "ranges": partial(checks.check_ranges, self.directory / "clients" / "ranges", accepted),
             "late": partial(checks.check_side_output, topics, "bullpen.late.trades", late),
             "rejected": partial(checks.check_side_output, topics, "bullpen.rejected.trades", rejected),
             "errors": partial(checks.check_errors, topics, accepted, names),
@@ -236,9 +236,15 @@ class Audit:
             checks_by_name[f"{name}_index"] = partial(
                 checks.check_index, topics, name, self.select_rows(f"{name}_index")
             )
-        for path in sorted((self.directory / "clients").iterdir()):
+        for path in sorted((self.directory / "clients").glob("*.*")):
             checks_by_name[path.name] = partial(checks.check_client, topics, path)
-        checks_by_name = {"bullpen audit": partial(self.run_verifier, "audit")} | checks_by_name
+        selection = ["--query", self.options.verify_queries] if self.options.verify_queries else []
+        checks_by_name = {
+            "bullpen verify": partial(
+                self.run_verifier, "verify", "--sample-keys", self.options.verify_keys, *selection
+            ),
+            "bullpen audit": partial(self.run_verifier, "audit"),
+        } | checks_by_name
         self.run_checks(checks_by_name)
 
     def check_restore(self, accepted, end_time):
@@ -290,6 +296,7 @@ class Audit:
             ("positions_0", "conflated"),
         ):
             readers.append(self.start_process(clients.record_subscription, cluster, name, kind))
+        readers.append(self.start_process(clients.record_ranges, cluster))
         feeds = [self.start_process(feed.send_securities, options, cluster.kafka, stop_feed)]
         for instance in range(options.feeds):
             feeds.append(self.start_process(feed.send_trades, options, cluster.kafka, instance, self.cost, stop_feed))

@@ -151,3 +151,18 @@ def check_client(directory, path):
             assert last_indexes.get(symbol) == len(rows) - 1, f"the last row of {symbol} did not arrive: {rows[-1]}"
     assert row_count > 0, "no row arrived"
     return f"{row_count} rows"
+
+
+def check_ranges(path, trades):
+    lines = path.read_text().split("\n")[:-1]
+    for start, end, groups, rows in map(json.loads, lines):
+        selected = trades[(trades["time"] >= start) & (trades["time"] < end)]
+        expected = {}
+        for symbol, quantity, price in select_columns(selected, "symbol", "quantity", "price"):
+            _, count, volume, _ = expected.get(symbol, (0, 0, 0, 0))
+            expected[symbol] = (f"S{symbol}", count + 1, volume + quantity, price)
+        assert_equal_counts(map(tuple, groups), expected.values())
+        expected_rows = list(select_columns(selected[selected["price"] < 1000], "trade_id", "account"))
+        assert list(map(tuple, rows)) == expected_rows, f"the rows from {start} to {end} differ"
+    assert lines, "no range was read"
+    return f"{len(lines)} ranges"

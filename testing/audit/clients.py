@@ -115,3 +115,25 @@ def record_lookups(cluster, query_name):
             time.sleep(0.1)
 
     repeat_session(cluster, f"lookup.{query_name}", query_name != "bars_0", run_session)
+
+
+def record_ranges(cluster):
+    """Reads time ranges of the stream, long enough for the workers to scan them. A line has a range and both answers."""
+    generator = random.Random(cluster.options.seed)
+    first_millis = int(time.time() * 1000)
+
+    def run_session(connection, output):
+        while True:
+            time.sleep(15)
+            end = generator.randrange(first_millis + 5000, int(time.time() * 1000) - 3000)
+            start = end - max(3000, 100_000_000 // cluster.options.rate)
+            bounds = [datetime.fromtimestamp(millis / 1000, UTC).replace(tzinfo=None) for millis in (start, end)]
+            source = "FROM trades WHERE trade_time >= %s AND trade_time < %s"
+            statements = (
+                f"SELECT symbol, COUNT(*) AS c, SUM(quantity) AS s, LAST_VALUE(price) AS p {source} GROUP BY symbol",
+                f"SELECT trade_id, account {source} AND price < 1000",
+            )
+            answers = [[convert_row(row) for row in connection.execute(sql, bounds)] for sql in statements]
+            print(json.dumps([start, end, *answers]), file=output)
+
+    repeat_session(cluster, "ranges", False, run_session)

@@ -18,17 +18,21 @@ import java.util.function.Supplier;
 final class CatalogMaintenance {
     private final Simulator simulator;
     private final SimulatedCluster cluster;
+    private final SimulatedProcess process;
     private final CatalogLog follower;
 
     /** {@code listener} sees increasing versions of the catalog. */
     CatalogMaintenance(Simulator simulator, SimulatedCluster cluster, Consumer<Catalog> listener) {
         this.simulator = simulator;
         this.cluster = cluster;
-        SimulatedProcess process = new SimulatedProcess(simulator);
-
+        process = new SimulatedProcess(simulator);
         follower =
                 new CatalogLog(cluster.getLog().connect(process), Namespace.DEFAULT, process.createScope(), listener);
         follower.start();
+    }
+
+    void stopFollower() {
+        process.kill();
     }
 
     void compactCatalog() {

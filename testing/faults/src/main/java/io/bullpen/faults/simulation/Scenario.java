@@ -17,6 +17,8 @@ import io.bullpen.lifecycle.lookup.GroupChooser;
 import io.bullpen.reference.audit.AuditPeriod;
 import io.bullpen.reference.audit.AuditReport;
 import io.bullpen.reference.audit.AuditSnapshot;
+import io.bullpen.reference.verification.OutputVerifier;
+import io.bullpen.reference.verification.VerificationOptions;
 import io.bullpen.reference.verification.VerificationReport;
 import io.bullpen.simulation.SimulatedBlobStore;
 import io.bullpen.simulation.SimulatedLog;
@@ -35,6 +37,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +52,9 @@ public final class Scenario {
 
     /** Seeds from this magnitude up to the previous one isolate many queries. */
     private static final long FIRST_ISOLATION_SEED = 500_000_000;
+
+    /** Seeds whose magnitude has at least this remainder modulo the previous one end with the restore of a backup. */
+    private static final long FIRST_BACKUP_SEED = 400_000_000;
 
     private static final int DURATION_MILLIS = 20_000;
     private static final int STEP_CREDITS = 3;
@@ -75,6 +81,7 @@ public final class Scenario {
     private final boolean hasSpareWorkers;
     private final boolean hasSlowMachines;
     private final boolean isolatesOften;
+    private final @Nullable BackupCheck backupCheck;
 
     /** The tasks that get replicas, or 0. */
     private final int replicatedTaskCount;
@@ -150,6 +157,9 @@ public final class Scenario {
         droppedQueries = new DroppedQueryVerifier(topicFaults::omitUnrecordedLosses);
         standbyFaults = new StandbyFaults(simulator, cluster, client);
         shardFaults = new ShardFaults(simulator, cluster, client);
+        backupCheck = Math.abs(seed) % FIRST_ISOLATION_SEED >= FIRST_BACKUP_SEED
+                ? new BackupCheck(simulator, cluster, blobs)
+                : null;
         maintenance = new CatalogMaintenance(simulator, cluster, this::inspectCatalog);
     }
 
@@ -206,11 +216,17 @@ public final class Scenario {
         scheduleRandomly(random.nextInt(3), client::createAndReplaceQuery);
         scheduleRandomly(random.nextBoolean() ? random.nextInt(1, 4) : 0, topicFaults::injectFault);
         scheduleRandomly((isolatesOften ? 6 : Math.floorMod(faultCount, 2)) * random.nextInt(1, 6), this::isolateQuery);
+        if (backupCheck != null) {
+            scheduleRandomly(1, backupCheck::startBackup);
+        }
         runFaults(faultCount);
         client.stopStatements();
         standbyFaults.stopFaults();
         shardFaults.stopFaults();
         checkStepCredits();
+        if (backupCheck != null) {
+            return new Summary(faultCount, 0, 0, checkRestore(backupCheck), simulator.getEventCount(), reachedFeatures);
+        }
         if (random.nextInt(4) == 0) {
             expireWaitingRecords();
         }
@@ -266,6 +282,29 @@ public final class Scenario {
         }
         cluster.getProcess(cluster.listNodes().getLast()).kill();
         runFaults(random.nextInt(3));
+    }
+
+    /** Resumes the stopped queries of the restored cluster too, and returns the number of compared rows. */
+    private long checkRestore(BackupCheck check) {
+        simulator.runFor(DURATION_MILLIS);
+        maintenance.stopFollower();
+        check.replaceCluster();
+        simulator.runFor(DURATION_MILLIS);
+        for (QueryEntry entry : CatalogLookup.listCurrentQueries(readCatalog())) {
+            if (entry.suspension() != null) {
+                var _ = cluster.executeStatement("ALTER QUERY %s RESUME WITH ('max-state' = 'unlimited')"
+                        .formatted(entry.query().name()));
+            }
+        }
+        awaitSuccess(() -> client.advanceWatermark(60_000));
+        return awaitVerification(
+                        () -> OutputVerifier.verifyRecords(
+                                new SimulatedStore(cluster.getLog()),
+                                readCatalog(),
+                                Namespace.DEFAULT,
+                                VerificationOptions.IN_MEMORY),
+                        BackupCheck::listFailures)
+                .rowCount();
     }
 
     private List<Integer> listQueriesWithoutRoom() {
@@ -441,18 +480,25 @@ public final class Scenario {
     }
 
     private VerificationReport awaitCompleteOutput() {
+        VerificationReport report = awaitVerification(
+                () -> droppedQueries.verifyOutput(
+                        new SimulatedStore(cluster.getLog(), /* includesExpired= */ true),
+                        restoreExpiredHistory(readCatalog()),
+                        client.getDropsByName()),
+                StrictVerification::listFailures);
+        checkRecordCounts();
+        return report;
+    }
+
+    private VerificationReport awaitVerification(
+            Supplier<VerificationReport> verifier, Function<VerificationReport, List<String>> failureSelector) {
         for (int waitMillis = 1000; ; waitMillis *= 2) {
             // A worker that was still draining when the faults ended exits later.
             cluster.listNodes().forEach(cluster::restartNode);
             simulator.runFor(waitMillis);
-            Catalog catalog = restoreExpiredHistory(readCatalog());
-            VerificationReport report = droppedQueries.verifyOutput(
-                    new SimulatedStore(cluster.getLog(), /* includesExpired= */ true),
-                    catalog,
-                    client.getDropsByName());
-            List<String> failures = StrictVerification.listFailures(report);
+            VerificationReport report = verifier.get();
+            List<String> failures = failureSelector.apply(report);
             if (failures.isEmpty()) {
-                checkRecordCounts();
                 return report;
             }
             if (2 * waitMillis > RECOVERY_TIMEOUT_MILLIS) {
