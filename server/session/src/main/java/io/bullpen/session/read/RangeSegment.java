@@ -2,7 +2,9 @@ package io.bullpen.session.read;
 
 import io.bullpen.catalog.Json;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.data.ByteReader;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.ByteWriter;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.expression.Expression;
@@ -10,6 +12,7 @@ import io.bullpen.plan.logical.LogicalNode;
 import io.bullpen.plan.table.ColumnSource;
 import io.bullpen.plan.table.PathStep;
 import io.bullpen.plan.table.SchemaHistory;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,11 +55,23 @@ record RangeSegment(
             byte[] output,
             @Nullable Failure error) {
         static Result decodeResult(byte[] bytes) {
-            return JSON.decodeValue(ByteSlice.of(bytes), Result.class);
+            int headerLength = new ByteReader(ByteSlice.of(bytes)).readInt();
+            return JSON.decodeValue(new ByteSlice(bytes, Integer.BYTES, headerLength), Result.class)
+                    .withOutput(Arrays.copyOfRange(bytes, Integer.BYTES + headerLength, bytes.length));
         }
 
+        /** The output follows the JSON of the other components, because Base64 would cost the coordinator a fifth of its time. */
         byte[] encodeResult() {
-            return JSON.encodeValue(this).copyBytes();
+            ByteSlice header = JSON.encodeValue(withOutput(new byte[0]));
+            ByteWriter target = new ByteWriter();
+            target.writeInt(header.length());
+            target.writeBytes(header.array(), header.offset(), header.length());
+            target.writeBytes(output, 0, output.length);
+            return target.toSlice().copyBytes();
+        }
+
+        private Result withOutput(byte[] newOutput) {
+            return new Result(startWatermarkNanos, end, minTimeNanos, maxTimeNanos, fill, newOutput, error);
         }
 
         /** Returns true if the same records are late for a reader that has {@code watermarkNanos} at the start of the segment. */
