@@ -277,6 +277,7 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N267 | A join yields only between two event times | open | none | [N267-join-yields-between-times](bugs/N267-join-yields-between-times.md) |
 | N299 | Ordinary queries are isolated when their windows end together | fixed | `OverloadDetectorTest.blamesNoGroupOfQueriesWhoseWindowsEndTogether` | [query-isolation](query-isolation.md#finding-the-query) |
 | N310 | A restored backup lacks rows of a failed or isolated query | fixed | `BackupTest.writesAllRowsOfAFailedQueryFromTheCheckpointOn` | [N310-restore-skips-rows](bugs/N310-restore-skips-rows.md) |
+| N312 | `verify` fails after a restore, because earlier late records are missing | fixed | `BackupTest.recordsTheLossOfEarlierLateRecords` | [N310-restore-skips-rows](bugs/N310-restore-skips-rows.md) |
 | N310a | A backup that was taken during a suspension stalls its dataflow after the restore | fixed | `BackupTest.continuesQueriesThatWereChangingDuringTheBackup`, seed 16 | [N310-restore-skips-rows](bugs/N310-restore-skips-rows.md) |
 | N310b | A restored query that was merging begins later than the printed time | fixed | the same test, seeds 78 and 88 | [N310-restore-skips-rows](bugs/N310-restore-skips-rows.md) |
 | L1 | A query that is suspended after two pending replacements resumes with a gap | fixed | `QuerySuccessionTest.resumesAtTheSuspensionAfterTwoPendingReplacements` | [L1-gap-after-two-pending-replacements](bugs/L1-gap-after-two-pending-replacements.md) |

@@ -13,3 +13,5 @@ The earlier tests took backups only of settled queries. The auditor's test takes
 - N310b: a merging query's state enters at the merge, which lies after its new dataflow's checkpoint. Its rows were complete from the merge on, but `restore` printed, and `verify` used, the earlier time.
 
 With the three fixes, 300 seeds pass.
+
+N312: the late and rejected records from before the backup are gone with their topics, and `verify` required them. `restore` now records that gap with its offsets, and `DESCRIBE` shows it.

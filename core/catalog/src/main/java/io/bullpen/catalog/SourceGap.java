@@ -43,10 +43,10 @@ public record SourceGap(
             @Stored(value = "startNanos", defaultJson = "0") long startNanos,
             @Stored(value = "endNanos", defaultJson = "0") long endNanos) {}
 
-    /** Returns a gap in the late and rejected records alone. It exempts no output from verification. */
-    public static SourceGap ofSideOutputs(String table, String cause) {
+    /** Returns a gap in the late and rejected records alone. It exempts only those below {@code sourceOffsets} from verification. */
+    public static SourceGap ofSideOutputs(String table, String cause, List<Long> sourceOffsets) {
         return new SourceGap(
-                table, cause, Long.MIN_VALUE, Long.MIN_VALUE, Map.of(), Map.of(), List.of(), false, List.of());
+                table, cause, Long.MIN_VALUE, Long.MIN_VALUE, Map.of(), Map.of(), sourceOffsets, false, List.of());
     }
 
     public boolean affectsResults() {

@@ -91,8 +91,8 @@ public final class SideOutputMover {
 
     /** Removes {@code pass}, but first records the gap that its failure leaves, and a pass for its other offsets. */
     private CompletableFuture<Catalog> finishPass(DataflowEntry pass, String table) {
-        SourceGap gap =
-                SourceGap.ofSideOutputs(table, "side-output pass %d failed: %s".formatted(pass.id(), pass.error()));
+        SourceGap gap = SourceGap.ofSideOutputs(
+                table, "side-output pass %d failed: %s".formatted(pass.id(), pass.error()), List.of());
         return pass.error() == null || control.getCatalog().gaps().contains(gap)
                 ? control.removeDataflow(pass.id(), _ -> true)
                 : log.listOffsets(control.getCatalog().getStream(table).table().topic())

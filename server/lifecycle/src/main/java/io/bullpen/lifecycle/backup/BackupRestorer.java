@@ -12,6 +12,7 @@ import io.bullpen.catalog.PositionLog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryState.Event;
 import io.bullpen.catalog.SavedState;
+import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.catalog.StreamEntry;
 import io.bullpen.cluster.control.SystemTopics;
@@ -32,6 +33,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -75,6 +77,7 @@ public final class BackupRestorer {
                                 scope)
                         .thenAccept(this::checkUnused)
                         .thenCompose(_ -> prepareOutputs(backup.catalog()))
+                        .thenCompose(this::recordSideOutputGaps)
                         .thenCompose(catalog -> copyFiles(catalog, backup.savedStates()))
                         .thenCompose(this::commitCatalog)
                         .thenApply(_ -> backup));
@@ -157,7 +160,8 @@ public final class BackupRestorer {
     /** Creates the missing topics, and returns the catalog in which the output in an empty one starts at the checkpoint. */
     private CompletableFuture<Catalog> prepareOutputs(Catalog catalog) {
         List<QueryEntry> entries = List.copyOf(catalog.queries().values());
-        return Futures.collectAll(entries.stream().map(this::hasResults).toList())
+        return Futures.collectAll(
+                        entries.stream().map(entry -> hasRecords(entry.topic())).toList())
                 .thenCompose(written -> {
                     // An index is a function of all records of its topic.
                     List<CatalogChange> changes = new ArrayList<>(catalog.indexes().keySet().stream()
@@ -192,11 +196,27 @@ public final class BackupRestorer {
                 .toList());
     }
 
-    private CompletableFuture<Boolean> hasResults(QueryEntry entry) {
-        return log.describeTopic(entry.topic())
+    private CompletableFuture<Catalog> recordSideOutputGaps(Catalog catalog) {
+        return Futures.collectAll(catalog.streams().keySet().stream()
+                        .map(table -> hasRecords(
+                                        namespace.getLatePartition(table).topic())
+                                .thenCombine(
+                                        hasRecords(namespace
+                                                .getRejectedPartition(table)
+                                                .topic()),
+                                        (hasLate, hasRejected) -> hasLate || hasRejected
+                                                ? Optional.<SourceGap>empty()
+                                                : LostSideOutputs.findGap(catalog, table)))
+                        .toList())
+                .thenApply(gaps -> catalog.apply(
+                        gaps.stream().<CatalogChange>flatMap(Optional::stream).toList()));
+    }
+
+    private CompletableFuture<Boolean> hasRecords(String topic) {
+        return log.describeTopic(topic)
                 .thenCompose(description -> description.isEmpty()
                         ? CompletableFuture.completedFuture(false)
-                        : log.listOffsets(entry.topic())
+                        : log.listOffsets(topic)
                                 .thenApply(offsets -> offsets.stream().anyMatch(range -> range.end() > 0)));
     }
 

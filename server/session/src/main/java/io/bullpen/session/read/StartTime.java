@@ -3,6 +3,7 @@ package io.bullpen.session.read;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryLineage;
+import io.bullpen.catalog.SourceGap;
 import io.bullpen.data.Column;
 import io.bullpen.data.QueryException;
 import io.bullpen.data.SqlState;
@@ -70,8 +71,9 @@ public record StartTime(int columnIndex, Column column, long minValue) {
         List<Column> columns = entry.query().plan().columns();
         List<StartTime> starts = new ArrayList<>();
         // A gap removes definitions from the catalog, whose columns are then unknown.
-        for (Expression conjunct :
-                catalog.gaps().isEmpty() ? Expressions.splitConjuncts(predicate) : List.<Expression>of()) {
+        for (Expression conjunct : catalog.gaps().stream().noneMatch(SourceGap::affectsResults)
+                ? Expressions.splitConjuncts(predicate)
+                : List.<Expression>of()) {
             List<Expression> operands = orderOperands(conjunct, upper);
             if (!operands.isEmpty()
                     && operands.getFirst() instanceof ColumnReference column

@@ -169,6 +169,24 @@ class BackupTest extends ClusterFixture implements ClusterInternals {
     }
 
     @Test
+    void recordsTheLossOfEarlierLateRecords() {
+        startQueries(false);
+        runEvents(2000);
+        appendEvent(0, "early", 5000);
+        runEvents(15_000);
+        writeBackup();
+        appendEvent(1, "later", 5000);
+
+        replaceCluster(false, "bullpen.");
+        restoreBackup(false);
+        runEvents(15_000);
+
+        assertThat(getCatalog().gaps()).singleElement().matches(gap -> !gap.affectsResults());
+        assertThat(log.listOffsets("bullpen.late.events").getFirst().end()).isPositive();
+        assertOutputEqualsReference();
+    }
+
+    @Test
     void repeatsResultsOnlyOnRequest() {
         startQueries(false);
         writeBackup();

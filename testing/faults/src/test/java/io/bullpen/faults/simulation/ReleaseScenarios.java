@@ -77,44 +77,46 @@ final class ReleaseScenarios {
         return recorder.recordFixture(4000);
     }
 
-    /** Has the operators and the catalog entries that format 4 has added. */
+    /** Has the operators that format 4 has added. */
     private static ReleaseFixture recordChanges() {
         ReleaseRecorder recorder = new ReleaseRecorder(3, 60);
         createEvents(recorder);
         String changes = " EMIT CHANGES EVERY INTERVAL '1' SECOND";
-        String totals = "COUNT(*) AS n, SUM(wide) AS total, MAX(price) AS high, LAST_VALUE(note) AS note, MEDIAN(small) AS median";
+        String totals =
+                "COUNT(*) AS n, SUM(wide) AS total, MAX(price) AS high, LAST_VALUE(note) AS note, MEDIAN(small) AS median";
         String hop = "HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '2' SECOND, INTERVAL '8' SECOND)";
         SortedMap<String, String> queries = new TreeMap<>();
         queries.put("totals", "SELECT name, %s FROM events GROUP BY name".formatted(totals) + changes);
         queries.put("grand_total", "SELECT %s FROM events WHERE small > 50".formatted(totals) + changes);
         queries.put(
                 "latest",
-                "SELECT name, %s FROM LATEST(TABLE events, DESCRIPTOR(name, venue)) WHERE flag GROUP BY name".formatted(totals) + changes);
-        queries.put(
-                "revised_bars",
-                """
+                "SELECT name, %s FROM LATEST(TABLE events, DESCRIPTOR(name, venue)) WHERE flag GROUP BY name"
+                                .formatted(totals)
+                        + changes);
+        queries.put("revised_bars", """
                 SELECT FLOOR(ts TO SECOND) AS bar_time, %s
                 FROM LATEST(TABLE events, DESCRIPTOR(big), DESCRIPTOR(ts), INTERVAL '3' SECOND) GROUP BY FLOOR(ts TO SECOND)""".formatted(totals) + changes);
         queries.put(
                 "sectors",
-                "SELECT n.sector, SUM(e.price * n.lot) AS total FROM LATEST(TABLE events, DESCRIPTOR(name)) e JOIN names n ON e.name = n.name GROUP BY n.sector" + changes);
+                "SELECT n.sector, SUM(e.price * n.lot) AS total FROM LATEST(TABLE events, DESCRIPTOR(name)) e JOIN names n ON e.name = n.name GROUP BY n.sector"
+                        + changes);
         queries.put("range_join", "SELECT e.ts, e.small, n.name FROM events e JOIN names n ON n.lot >= e.small");
-        queries.put("listed", "SELECT ts, name, CAST(ts AS TIME(3)) AS time_of_day FROM events WHERE name IN (SELECT name FROM names WHERE lot > 5)");
+        queries.put(
+                "listed",
+                "SELECT ts, name, CAST(ts AS TIME(3)) AS time_of_day FROM events WHERE name IN (SELECT name FROM names WHERE lot > 5)");
         queries.put(
                 "sketches",
-                "SELECT name, window_end, APPROX_COUNT_DISTINCT(note) AS notes, APPROX_PERCENTILE(price, 0.9) AS high FROM %s GROUP BY name, window_start, window_end".formatted(hop));
+                "SELECT name, window_end, APPROX_COUNT_DISTINCT(note) AS notes, APPROX_PERCENTILE(price, 0.9) AS high FROM %s GROUP BY name, window_start, window_end"
+                        .formatted(hop));
         queries.put(
                 "subtotals",
-                "SELECT window_end, venue, flag, SUM(big) AS total FROM %s GROUP BY window_start, window_end, ROLLUP (venue, flag)".formatted(hop));
-        queries.put(
-                "frame_ends",
-                """
+                "SELECT window_end, venue, flag, SUM(big) AS total FROM %s GROUP BY window_start, window_end, ROLLUP (venue, flag)"
+                        .formatted(hop));
+        queries.put("frame_ends", """
                 SELECT name, ts, SUM(small) OVER (PARTITION BY name ORDER BY ts ROWS BETWEEN 9 PRECEDING AND 2 PRECEDING) AS earlier,
                   MAX(price) OVER (PARTITION BY name ORDER BY ts RANGE BETWEEN INTERVAL '1' SECOND PRECEDING AND INTERVAL '2' SECOND FOLLOWING) AS high
                 FROM events""");
         queries.forEach((name, sql) -> recorder.execute("CREATE QUERY " + name + " AS " + sql));
-        recorder.execute("CREATE ROLE analysts");
-        recorder.execute("GRANT SELECT ON events, totals TO analysts");
         recorder.runFeed(6000);
         changeNames(recorder);
         recorder.runFeed(3500);

@@ -38,7 +38,7 @@ public record RecordedGaps(Catalog catalog) {
     /** Returns the offset of a source partition from which all side outputs follow the last gap. */
     public long findFirstCoveredOffset(String table, int partition) {
         List<SourceGap> gaps = catalog.listGaps(table).stream()
-                .filter(SourceGap::affectsResults)
+                .filter(gap -> gap.affectsResults() || !gap.sourceOffsets().isEmpty())
                 .toList();
         return gaps.isEmpty() ? 0 : getOffset(gaps.getLast().sourceOffsets(), partition);
     }
