@@ -9,14 +9,15 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A temporary file of byte sequences, which is created at the first write. A new sequence takes the smallest gap that fits,
@@ -26,12 +27,15 @@ public final class SpillFile {
     /** The JDK copies each transfer through a native buffer of its size, which the thread then keeps. */
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
+    /** A channel registers each read under a lock, so the threads of one batch use different ones. */
+    private static final int CHANNEL_COUNT = 7;
+
     private final DiskAccount disk;
     private final LongAdder readCount = new LongAdder();
     private final NavigableMap<Long, Gap> gapsByOffset = new TreeMap<>();
     private final NavigableSet<Gap> gapsByLength =
             new TreeSet<>(Comparator.comparingLong(Gap::length).thenComparingLong(Gap::offset));
-    private volatile @Nullable FileChannel channel;
+    private volatile List<FileChannel> channels = List.of();
     private long endOffset;
     private long usedBytes;
     private boolean closed;
@@ -82,8 +86,10 @@ public final class SpillFile {
 
     void readBytes(long offset, ByteBuffer target) throws IOException {
         readCount.increment();
-        FileChannel opened = channel;
-        FileChannel source = opened == null ? openChannel() : opened;
+        List<FileChannel> opened = channels;
+        FileChannel source = opened.isEmpty()
+                ? openChannel()
+                : opened.get((int) (Thread.currentThread().threadId() % CHANNEL_COUNT));
         for (int done = 0; done < target.remaining(); ) {
             int count = source.read(wrapRemainder(target, done), offset + done);
             if (count < 0) {
@@ -133,31 +139,43 @@ public final class SpillFile {
 
     synchronized void close() {
         addUsedBytes(-usedBytes);
-        try {
-            if (channel != null) {
-                channel.close();
-            }
-        } catch (IOException failure) {
-            recordFailure(failure);
-        }
+        closeChannels(channels);
         closed = true;
+    }
+
+    private void closeChannels(List<FileChannel> opened) {
+        for (FileChannel channel : opened) {
+            try {
+                channel.close();
+            } catch (IOException failure) {
+                recordFailure(failure);
+            }
+        }
     }
 
     private synchronized FileChannel openChannel() throws IOException {
         if (closed) {
             throw new ClosedChannelException();
         }
-        if (channel == null) {
+        if (channels.isEmpty()) {
+            List<FileChannel> opened = new ArrayList<>();
             try {
                 Path path = Files.createTempFile(Files.createDirectories(disk.getDirectory()), "pages", ".spill");
-                channel = FileChannel.open(
-                        path, StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.DELETE_ON_CLOSE);
+                try {
+                    while (opened.size() < CHANNEL_COUNT) {
+                        opened.add(FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE));
+                    }
+                } finally {
+                    Files.delete(path);
+                }
             } catch (IOException failure) {
+                closeChannels(opened);
                 recordFailure(failure);
                 throw failure;
             }
+            channels = List.copyOf(opened);
         }
-        return channel;
+        return channels.getFirst();
     }
 
     private synchronized long allocateBytes(int length) {
