@@ -3,6 +3,7 @@ package io.bullpen.dataflow.protocol;
 import io.bullpen.catalog.RowCounts;
 import io.bullpen.catalog.SourcePoint;
 import io.bullpen.data.Position;
+import io.bullpen.data.SaturatingMath;
 import io.bullpen.environment.log.OffsetRange;
 import java.util.List;
 import java.util.Map;
@@ -45,14 +46,25 @@ public record TaskStatus(
     }
 
     public TaskStatus withoutLoads() {
-        return withParts(diagnostics.withoutLoads(), writer);
+        return withParts(diagnostics.withoutLoads(), standby, writer);
     }
 
     public TaskStatus withWriter(WriterStatus newWriter) {
-        return withParts(diagnostics, newWriter);
+        return withParts(diagnostics, standby, newWriter);
     }
 
-    private TaskStatus withParts(QueryDiagnostics newDiagnostics, WriterStatus newWriter) {
+    public TaskStatus addStandbyLag(long lagMillis) {
+        return standby == null
+                ? this
+                : withParts(
+                        diagnostics,
+                        new StandbyStatus(
+                                standby.computed(), SaturatingMath.addSaturated(standby.lagMillis(), lagMillis)),
+                        writer);
+    }
+
+    private TaskStatus withParts(
+            QueryDiagnostics newDiagnostics, @Nullable StandbyStatus newStandby, WriterStatus newWriter) {
         return new TaskStatus(
                 dataflowId,
                 generation,
@@ -64,7 +76,7 @@ public record TaskStatus(
                 metrics,
                 lastCheckpoint,
                 newDiagnostics,
-                standby,
+                newStandby,
                 newWriter,
                 performance);
     }

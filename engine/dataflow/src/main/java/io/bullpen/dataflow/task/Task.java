@@ -52,6 +52,7 @@ public final class Task extends ShardHolder {
 
     private volatile @Nullable RunningTask running;
     private volatile @Nullable TaskStatus status;
+    private volatile long statusMillis;
 
     /** {@code thread} runs only the protocol, and may be shared with other tasks. The task takes the shards that it resumes from {@code predecessors}. */
     public Task(TaskId id, DataflowEntry dataflow, TaskHost host, Scheduler thread, List<ShardHolder> predecessors) {
@@ -201,7 +202,10 @@ public final class Task extends ShardHolder {
 
     /** Returns a recent status, or null while the task is starting. */
     public @Nullable TaskStatus getStatus() {
-        return status;
+        TaskStatus last = status;
+        // A shard that copies state answers no sample, and its copy would seem current for all that time.
+        long overdueMillis = scope.getElapsedMillis() - statusMillis - 2 * STATUS_INTERVAL_MILLIS;
+        return last == null || overdueMillis <= 0 ? last : last.addStandbyLag(overdueMillis);
     }
 
     /** Returns the result of {@code opening}, or stops the task if its generation has been replaced by then. */
@@ -254,6 +258,7 @@ public final class Task extends ShardHolder {
     private void updateStatus(RunningTask task) {
         long dueMillis = scope.getElapsedMillis() + STATUS_INTERVAL_MILLIS;
         task.sampleStatus(sampled -> {
+            statusMillis = scope.getElapsedMillis();
             status = sampled;
             scope.schedule(Math.max(0, dueMillis - scope.getElapsedMillis()), () -> updateStatus(task));
         });

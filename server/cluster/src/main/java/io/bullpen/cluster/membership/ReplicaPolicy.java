@@ -81,7 +81,7 @@ final class ReplicaPolicy {
         Map<Integer, Generation.TaskSlot> additions = matchTasks(active, freeWorkers, allocator);
         boolean backlogged = StandbyPolicy.hasBacklog(dataflow, status);
         // A task whose owner and replica must both go gets another replica first, and the other tasks keep theirs.
-        return removeReplicas(dataflow, listUnfitReplicas(dataflow, active, freeWorkers, backlogged, allocator))
+        return removeReplicas(dataflow, listUnfitReplicas(dataflow, active, freeWorkers, status, allocator))
                 .or(() -> canKeepTasks(active, additions, allocator)
                         ? Optional.empty()
                         : removeReplicas(dataflow, replicas))
@@ -140,8 +140,10 @@ final class ReplicaPolicy {
             DataflowEntry dataflow,
             Generation active,
             List<Generation.TaskSlot> freeWorkers,
-            boolean backlogged,
+            ClusterStatus status,
             SlotAllocator allocator) {
+        boolean backlogged = StandbyPolicy.hasBacklog(dataflow, status);
+        long copyMillis = StandbyPolicy.boundCopyMillis(dataflow, status);
         List<Generation.TaskSlot> usable = allocator.listReplicaWorkers();
         List<Replication.Replica> unfit = new ArrayList<>();
         for (Replication.Replica replica : active.replication().replicas()) {
@@ -155,7 +157,7 @@ final class ReplicaPolicy {
                     : usable.stream()
                             .anyMatch(worker -> worker.workerId().equals(slot.workerId())
                                     && worker.shardCount() >= slot.shardCount());
-            if (progress.pollFailure(dataflow, replica.toStandby())) {
+            if (progress.pollFailure(dataflow, replica.toStandby(), copyMillis)) {
                 unfit.add(replica);
             } else if ((lagging && replaceable) || hasFailedLink(active, replica)) {
                 laggingWorkerIds = Set.of(slot.workerId());

@@ -70,11 +70,11 @@ final class StandbyMonitor {
 
     /**
      * Returns true if the caller must remove {@code standby}, and counts its failure. One that lags keeps dropped queries
-     * in the catalog. The next one gets more time, because the state may be large.
+     * in the catalog. It gets {@code copyMillis} more for its state, and the next one more again.
      */
-    boolean pollFailure(DataflowEntry dataflow, Generation standby) {
+    boolean pollFailure(DataflowEntry dataflow, Generation standby, long copyMillis) {
         long nowMillis = clock.getElapsedMillis();
-        if (nowMillis - lastCurrentMillis > LAG_TIMEOUT.computeMillis(backoff.getFailureCount())) {
+        if (nowMillis - lastCurrentMillis > copyMillis + LAG_TIMEOUT.computeMillis(backoff.getFailureCount())) {
             backoff.onFailure("the standby did not keep up");
             return true;
         }

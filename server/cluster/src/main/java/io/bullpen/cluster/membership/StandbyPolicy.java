@@ -9,6 +9,7 @@ import io.bullpen.cluster.control.ClusterStatus;
 import io.bullpen.cluster.control.SampledValue;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.cluster.protocol.RoundTrips;
+import io.bullpen.dataflow.protocol.TaskMetric;
 import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.environment.Scope;
 import java.util.Collections;
@@ -38,6 +39,9 @@ final class StandbyPolicy {
     private static final int RESCALE_TIMEOUT_MILLIS = 60_000;
     /** With more unread records, output is late anyway, and a second copy would compete with the first. */
     private static final long MAX_BACKLOG_RECORDS = 4_000_000;
+
+    /** A shard copies its keys at a fifth of the measured rate or more. See journal/state-at-scale.md. */
+    private static final long MIN_COPIED_BYTES_PER_MILLI = 10_000;
 
     private static final int PING_INTERVAL_MILLIS = 1000;
 
@@ -124,6 +128,7 @@ final class StandbyPolicy {
                         slot -> membership.isDraining(slot) || (membership.isSlow(slot) && !allocator.isUsable(slot)));
         long waitedMillis =
                 placement.measureAgeMillis((moving ? 1 : 0) + (evacuating ? 1 : 0), term.getElapsedMillis());
+        long copyMillis = boundCopyMillis(dataflow, status);
         for (Generation standby : active.standbys()) {
             if (standby.tasks().stream().anyMatch(membership::isAwaited)) {
                 return Optional.empty();
@@ -140,7 +145,7 @@ final class StandbyPolicy {
                 laggingWorkerIds = standby.listWorkerIds();
                 backoff.onFailure("the standby fell behind");
             }
-            if (lagging || getMonitor(standby).pollFailure(dataflow, standby) || !needed) {
+            if (lagging || getMonitor(standby).pollFailure(dataflow, standby, copyMillis) || !needed) {
                 LOGGER.info("Removing standby {} of dataflow {}", standby.number(), dataflow.id());
                 monitors.remove(standby.number());
                 return Optional.of(new DataflowChange.RemoveStandby(standby.number()));
@@ -153,8 +158,13 @@ final class StandbyPolicy {
                 && (allocator.getShardCount() == 0
                         || (!active.standbys().isEmpty() && hasBacklog(dataflow, status))
                         || dataflow.isSideOutputPass()
-                        || waitedMillis > (evacuating ? HANDOVER_TIMEOUT_MILLIS : RESCALE_TIMEOUT_MILLIS))) {
+                        || waitedMillis
+                                > (evacuating ? HANDOVER_TIMEOUT_MILLIS : RESCALE_TIMEOUT_MILLIS + copyMillis))) {
             return Optional.of(new DataflowChange.ProposeGeneration());
+        }
+        if (moving && !evacuating && isReplaying(dataflow, active, status) && !hasBacklog(dataflow, status)) {
+            // A successor would take the threads that the late results need.
+            return Optional.empty();
         }
         return pollAddition(catalog, dataflow, active, status, allocator);
     }
@@ -262,6 +272,22 @@ final class StandbyPolicy {
     private static DataflowChange proposeTakeover(DataflowEntry dataflow, Generation standby, String reason) {
         LOGGER.info("Standby {} takes over dataflow {}, because {}", standby.number(), dataflow.id(), reason);
         return new DataflowChange.ProposeTakeover(standby.number());
+    }
+
+    /** Returns the time by which the size of the state extends the timeouts of a new copy. */
+    static long boundCopyMillis(DataflowEntry dataflow, ClusterStatus status) {
+        return status.listTasks(dataflow).stream()
+                        .map(TaskStatus::metrics)
+                        .mapToLong(metrics -> metrics.getOrDefault(TaskMetric.STATE_BYTES, 0L)
+                                / Math.max(1, metrics.getOrDefault(TaskMetric.SHARDS, 0L)))
+                        .max()
+                        .orElse(0)
+                / MIN_COPIED_BYTES_PER_MILLI;
+    }
+
+    private static boolean isReplaying(DataflowEntry dataflow, Generation active, ClusterStatus status) {
+        return status.findCommittedNanos(dataflow)
+                < active.recovery().findReplayEnd().timeNanos();
     }
 
     static boolean hasBacklog(DataflowEntry dataflow, ClusterStatus status) {
