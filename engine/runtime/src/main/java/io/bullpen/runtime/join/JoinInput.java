@@ -41,6 +41,7 @@ final class JoinInput {
     private final List<Expression> keys;
     private final List<ColumnReference> columns;
     private final BoundColumns boundColumns;
+    private final BufferPool pool;
     private final BufferPool.Borrower borrower;
     private final Supplier<int[]> selectedRows;
     private final List<Supplier<Vector>> selectedColumns;
@@ -94,7 +95,8 @@ final class JoinInput {
                 .filter(column -> !column.equals(Join.INPUT_INDEX) && !keys.contains(column));
         columns = Stream.concat(Stream.of(PhysicalOperator.TIME), values).toList();
         boundColumns = new BoundColumns(columns, input);
-        borrower = input.getPool().createBorrower();
+        pool = input.getPool();
+        borrower = pool.createBorrower();
         tileRuns = TileRuns.shareIn(input, keys);
         selectedRows = borrower.bindIndexArray();
         selectedColumns = columns.stream()
@@ -139,8 +141,7 @@ final class JoinInput {
     }
 
     long getHeapBytes() {
-        return summaries.getHeapBytes()
-                + (structures == null ? 0 : structures.log().getHeapBytes());
+        return structures == null ? 0 : structures.log().getHeapBytes();
     }
 
     /** {@code header} is null for a new state. */
@@ -169,6 +170,7 @@ final class JoinInput {
     /** Stores the current batch of the operator's input, which has {@code keyValues}. */
     void appendBatch(Vector[] keyValues) {
         getLog().appendRows(evaluateBatch(keyValues), getStructures().runs(), summaries);
+        summaries.finishBatch();
     }
 
     /** Is {@link #appendBatch} for the rows that {@code pruner} selects. */
@@ -190,6 +192,7 @@ final class JoinInput {
             }
             getLog().appendRows(selected, runs, summaries);
         }
+        summaries.finishBatch();
         borrower.returnBuffers();
     }
 
@@ -345,6 +348,7 @@ final class JoinInput {
                 values,
                 format.summaryWords() == 0 ? batchKeys : open.state().getKeys().gatherKeys(keyIds, count));
         getLog().appendRows(values, open.runs(), summaries);
+        summaries.finishBatch();
     }
 
     /** Finds the runs and the summaries of the current batch, and returns its stored columns. */
@@ -367,7 +371,7 @@ final class JoinInput {
     }
 
     private RowLog openLog(OperatorState state, RowFormat rowFormat) {
-        return new RowLog(name, rowFormat, trailingNanos >= MIN_TRAILING_NANOS, state);
+        return new RowLog(name, rowFormat, trailingNanos >= MIN_TRAILING_NANOS, state, pool);
     }
 
     private LastRows openLastRows(OperatorState state, RowFormat rowFormat) {

@@ -216,6 +216,7 @@ public final class JoinOperator implements KeyedOperator {
             nextKeyIndex = 0;
             nextKeyNanos = finishedNanos;
         }
+        output.beginPart();
         boolean finished = tryJoinDueKeys(endNanos);
         output.finishPart(finished);
         if (finished) {

@@ -46,6 +46,11 @@ final class JoinOutput {
     /** Is null unless each result stands for all pairs of its left row. */
     private final @Nullable RangeAggregates aggregates;
 
+    private final BufferPool.Borrower columnBorrower;
+    private final BufferPool.Borrower pairBorrower;
+    private final Supplier<Pairs> pairBuffer;
+
+    // These three are the arrays of the borrowed pairs.
     private int[] keyIds = {};
     private long[] leftRows = {};
     private long[] rightRows = {};
@@ -55,6 +60,12 @@ final class JoinOutput {
 
     /** Whether a pair of the current left row has been kept. That row may span batches. */
     private boolean matched;
+
+    private static final class Pairs {
+        final int[] keyIds = new int[Vector.BATCH_CAPACITY];
+        final long[] leftRows = new long[Vector.BATCH_CAPACITY];
+        final long[] rightRows = new long[Vector.BATCH_CAPACITY];
+    }
 
     JoinOutput(
             Join plan,
@@ -69,6 +80,9 @@ final class JoinOutput {
         this.right = right;
         this.downstream = downstream;
         batchLimit = pool.getBatchLimit();
+        columnBorrower = pool.createBorrower();
+        pairBorrower = pool.createBorrower();
+        pairBuffer = pairBorrower.bindBuffer(Pairs.class, Pairs::new);
         aggregates = plan.rangeCalls().isEmpty() ? null : new RangeAggregates(plan, right, keyTable, pool);
         if (aggregates != null || plan.condition().equals(Literal.of(true, SqlType.BOOLEAN))) {
             conditionScope = null;
@@ -101,18 +115,17 @@ final class JoinOutput {
         }
         if (column.equals(Join.LEFT_TIME) || left.getColumns().contains(column)) {
             ColumnReference stored = column.equals(Join.LEFT_TIME) ? PhysicalOperator.TIME : column;
-            return left.getFormat().bindColumn(stored, () -> leftRows, () -> count);
+            return left.getFormat().bindColumn(stored, () -> leftRows, () -> count, columnBorrower.bindVector(column.type()));
         }
         if (column.equals(PhysicalOperator.SEQUENCE)) {
             return bindWriter(column, result -> result.fillRows(count, -1));
         }
         ColumnReference stored = column.equals(Join.RIGHT_TIME) ? PhysicalOperator.TIME : column;
-        ColumnReader values = right.getFormat().bindColumn(stored, () -> rightRows, () -> count);
+        ColumnReader values = right.getFormat().bindColumn(stored, () -> rightRows, () -> count, columnBorrower.bindVector(column.type()));
         return plan.outer() ? () -> markUnmatchedRows(values.read(), rightRows, count) : values;
     }
 
     void addPair(int keyId, long leftRow, long rightRow) {
-        reservePairs(count + 1);
         keyIds[count] = keyId;
         leftRows[count] = leftRow;
         rightRows[count++] = rightRow;
@@ -125,7 +138,6 @@ final class JoinOutput {
     void addPairs(int keyId, long leftRow, long[] matches, int matchCount) {
         for (int start = 0; start < matchCount; ) {
             int length = Math.min(matchCount - start, Math.max(1, batchLimit.getMaxRowCount() - count));
-            reservePairs(count + length);
             Arrays.fill(keyIds, count, count + length, keyId);
             Arrays.fill(leftRows, count, count + length, leftRow);
             System.arraycopy(matches, start, rightRows, count, length);
@@ -160,19 +172,20 @@ final class JoinOutput {
         return partPairCount > MAX_PART_PAIRS;
     }
 
+    /** Precedes the pairs of each call of the operator. */
+    void beginPart() {
+        Pairs pairs = pairBuffer.get();
+        keyIds = pairs.keyIds;
+        leftRows = pairs.leftRows;
+        rightRows = pairs.rightRows;
+    }
+
     /** Emits the collected pairs, before their addresses are released. */
     void finishPart(boolean endsStep) {
         emitBatch();
+        pairBorrower.returnBuffers();
         partPairCount = 0;
         stepPairCount = endsStep ? 0 : stepPairCount;
-    }
-
-    private void reservePairs(int pairCount) {
-        if (pairCount > keyIds.length) {
-            keyIds = IntArrays.grow(keyIds, pairCount);
-            leftRows = Arrays.copyOf(leftRows, keyIds.length);
-            rightRows = Arrays.copyOf(rightRows, keyIds.length);
-        }
     }
 
     private void emitBatch() {
@@ -187,6 +200,7 @@ final class JoinOutput {
             downstream.acceptBatch(count);
             count = 0;
         }
+        columnBorrower.returnBuffers();
     }
 
     private void removeFailedPairs(Vector conditions) {
@@ -206,11 +220,11 @@ final class JoinOutput {
         count = keptCount;
     }
 
-    private static ColumnReader bindWriter(ColumnReference column, Consumer<Vector> writer) {
-        Vector result = new Vector(column.type());
+    private ColumnReader bindWriter(ColumnReference column, Consumer<Vector> writer) {
+        Supplier<Vector> buffer = columnBorrower.bindVector(column.type());
         return () -> {
-            writer.accept(result);
-            return result;
+            writer.accept(buffer.get());
+            return buffer.get();
         };
     }
 

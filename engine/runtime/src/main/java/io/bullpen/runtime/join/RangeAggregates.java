@@ -142,16 +142,16 @@ final class RangeAggregates {
     }
 
     private ColumnReader bindRightColumn(Expression column) {
+        Supplier<Vector> buffer = scope.getBorrower().bindVector(column.type());
         int keyIndex = plan.keys().indexOf(column);
         if (keyIndex >= 0) {
-            Vector keys = new Vector(column.type());
             return () -> {
-                keyTable.get().gatherColumn(keyIndex, sliceKeyIds, scope.getRowCount(), keys);
-                return keys;
+                keyTable.get().gatherColumn(keyIndex, sliceKeyIds, scope.getRowCount(), buffer.get());
+                return buffer.get();
             };
         }
         ColumnReference stored = column.equals(Join.RIGHT_TIME) ? PhysicalOperator.TIME : (ColumnReference) column;
-        ColumnReader values = right.getFormat().bindColumn(stored, () -> sliceAddresses, scope::getRowCount);
+        ColumnReader values = right.getFormat().bindColumn(stored, () -> sliceAddresses, scope::getRowCount, buffer);
         return plan.outer()
                 ? () -> JoinOutput.markUnmatchedRows(values.read(), sliceAddresses, scope.getRowCount())
                 : values;

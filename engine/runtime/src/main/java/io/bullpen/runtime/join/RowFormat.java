@@ -108,11 +108,11 @@ record RowFormat(
     }
 
     /** Returns a reader of {@code column} in the rows at the current {@code addresses}. It is NULL if this format lacks it. */
-    ColumnReader bindColumn(ColumnReference column, Supplier<long[]> addresses, IntSupplier rowCount) {
-        Vector target = new Vector(column.type());
+    ColumnReader bindColumn(ColumnReference column, Supplier<long[]> addresses, IntSupplier rowCount, Supplier<Vector> buffer) {
         int index = names.indexOf(column.name());
         if (index < 0) {
             return () -> {
+                Vector target = buffer.get();
                 target.reset(rowCount.getAsInt());
                 Arrays.fill(target.useMarks(), 0, rowCount.getAsInt(), Vector.NULL);
                 return target;
@@ -123,6 +123,7 @@ record RowFormat(
         boolean isWide = wordCounts.get(index) == 2;
         StringFields strings = column.type().kind() == TypeKind.VARCHAR ? new StringFields() : null;
         return () -> {
+            Vector target = buffer.get();
             long[] rows = addresses.get();
             int count = rowCount.getAsInt();
             target.reset(count);

@@ -1,5 +1,7 @@
 package io.bullpen.runtime.join;
 
+import java.util.function.Supplier;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.data.Vector;
 import io.bullpen.runtime.state.OperatorState;
 import io.bullpen.state.EntryLog;
@@ -41,12 +43,18 @@ final class RowLog {
     private final RecordArray heads;
 
     private final boolean trails;
+    private final BufferPool.Borrower borrower;
+    private final Supplier<Scratch> scratchBuffer;
     private long newestSegmentStart;
     private long newestSegmentBytes;
     private long openSegmentBytes;
-    private long[] addresses = {};
-    private long[] stringAddresses = {};
-    private long[] scratch = {};
+
+    /** The arrays for one batch, which all joins of a pool use in turn. */
+    private static final class Scratch {
+        private long[] rowAddresses = {};
+        private long[] stringAddresses = {};
+        private long[] chunks = {};
+    }
 
     /** Receives a chunk, whose address is valid until the visitor releases addresses. */
     @FunctionalInterface
@@ -55,7 +63,9 @@ final class RowLog {
     }
 
     /** {@code trails} is true if results need rows only long after they arrive, so that a search should not pass all newer ones. */
-    RowLog(String name, RowFormat format, boolean trails, OperatorState state) {
+    RowLog(String name, RowFormat format, boolean trails, OperatorState state, BufferPool pool) {
+        borrower = pool.createBorrower();
+        scratchBuffer = borrower.bindBuffer(Scratch.class, Scratch::new);
         this.state = state;
         this.format = format;
         this.trails = trails;
@@ -111,8 +121,7 @@ final class RowLog {
     }
 
     long getHeapBytes() {
-        return ((long) addresses.length + stringAddresses.length + scratch.length) * Long.BYTES
-                + segments.getHeapBytes();
+        return segments.getHeapBytes();
     }
 
     /** Returns the position of the key's newest reached chunk, which may have expired. */
@@ -129,22 +138,23 @@ final class RowLog {
 
     /** Loads the newest chunks of {@code count} keys, from the disk in one batch, and into the cache with overlapping misses. */
     void prefetchKeys(int[] keyIds, int count) {
-        scratch = LongArrays.grow(scratch, count, 0);
+        long[] positions = reserveScratch(count).chunks;
         int liveCount = 0;
         for (int i = 0; i < count; i++) {
-            scratch[liveCount] = getHead(keyIds[i]);
-            liveCount += scratch[liveCount] < segments.getFirstPosition() ? 0 : 1;
+            positions[liveCount] = getHead(keyIds[i]);
+            liveCount += positions[liveCount] < segments.getFirstPosition() ? 0 : 1;
         }
-        chunks.getAddresses(scratch, liveCount, scratch);
-        Memory.prefetch(scratch, liveCount, 0);
+        chunks.getAddresses(positions, liveCount, positions);
+        Memory.prefetch(positions, liveCount, 0);
+        borrower.returnBuffers();
     }
 
     /** Adds a batch to the open segment. {@code summaries} have evaluated it. */
     void appendRows(Vector[] columns, KeyRuns runs, RowSummaries summaries) {
         int count = runs.getRowCount();
-        addresses = LongArrays.grow(addresses, count, 0);
-        stringAddresses = LongArrays.grow(stringAddresses, count, 0);
-        scratch = LongArrays.grow(scratch, count, 0);
+        Scratch scratch = reserveScratch(count);
+        long[] addresses = scratch.rowAddresses;
+        long[] stringAddresses = scratch.stringAddresses;
         boolean hasLongStrings = StringFields.measureRows(columns, count, stringAddresses);
         heads.ensureCapacity(state.getKeys().size());
         int[] starts = runs.getStarts();
@@ -162,7 +172,7 @@ final class RowLog {
                     stringBytes += stringAddresses[i];
                     end = stringBytes < MAX_STRING_BYTES ? end : i + 1;
                 }
-                scratch[chunkCount++] = appendChunk(keyIds[run], row, end, stringBytes);
+                scratch.chunks[chunkCount++] = appendChunk(keyIds[run], row, end, stringBytes, scratch);
                 row = end;
             }
             minNanos = Math.min(minNanos, times[starts[run]]);
@@ -173,10 +183,11 @@ final class RowLog {
         format.writeRows(columns, count, addresses, stringAddresses);
         summaries.writeRows(addresses, count, format.getSummaryOffset());
         for (int i = 0, row = 0; format.chunkSummaryWords() > 0 && i < chunkCount; i++) {
-            int end = row + getRowCount(scratch[i]);
-            summaries.writeChunk(row, end, scratch[i] + SUMMARY_OFFSET);
+            int end = row + getRowCount(scratch.chunks[i]);
+            summaries.writeChunk(row, end, scratch.chunks[i] + SUMMARY_OFFSET);
             row = end;
         }
+        borrower.returnBuffers();
     }
 
     /** Ends a segment, whose rows then expire together. The rows of a key in it are later than its rows in earlier ones. */
@@ -240,8 +251,18 @@ final class RowLog {
         }
     }
 
+    private Scratch reserveScratch(int rowCount) {
+        Scratch scratch = scratchBuffer.get();
+        scratch.rowAddresses = LongArrays.grow(scratch.rowAddresses, rowCount, 0);
+        scratch.stringAddresses = LongArrays.grow(scratch.stringAddresses, rowCount, 0);
+        scratch.chunks = LongArrays.grow(scratch.chunks, rowCount, 0);
+        return scratch;
+    }
+
     /** Assigns the addresses of the rows from {@code start} to {@code end}, and returns that of their chunk. */
-    private long appendChunk(int keyId, int start, int end, long stringBytes) {
+    private long appendChunk(int keyId, int start, int end, long stringBytes, Scratch scratch) {
+        long[] addresses = scratch.rowAddresses;
+        long[] stringAddresses = scratch.stringAddresses;
         int rowsEnd = headerBytes + (end - start) * rowBytes;
         int wordCount = Math.toIntExact(Math.ceilDiv(rowsEnd + stringBytes, Long.BYTES));
         long position = chunks.appendEntry(Math.multiplyExact(wordCount, Long.BYTES));

@@ -23,7 +23,10 @@ final class RowReader {
     RowReader(RowFormat format, List<ColumnReference> columns, RowConsumer consumer) {
         this.consumer = consumer;
         readers = columns.stream()
-                .map(column -> format.bindColumn(column, () -> addresses, () -> count))
+                .map(column -> {
+                    Vector values = new Vector(column.type());
+                    return format.bindColumn(column, () -> addresses, () -> count, () -> values);
+                })
                 .toList();
     }
 

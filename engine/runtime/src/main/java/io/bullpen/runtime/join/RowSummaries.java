@@ -1,5 +1,7 @@
 package io.bullpen.runtime.join;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.Hashing;
@@ -39,8 +41,15 @@ final class RowSummaries {
     private final boolean selective;
     private final boolean summarizesChunks;
 
-    /** The summary words of the current batch, by their index in a row. */
+    private final BufferPool.Borrower borrower;
+    private final List<Supplier<Words>> wordBuffers;
+
+    /** The summary words of the current batch, by their index in a row. They are borrowed until {@link #finishBatch}. */
     private final long[][] words;
+
+    private static final class Words {
+        long[] elements = {};
+    }
 
     /** {@code input} resolves the columns of the batches. {@code searched} is true if rows of the other input look for matches here. */
     RowSummaries(PairDemands demands, int inputIndex, boolean searched, InputBinder input, BufferPool pool) {
@@ -62,6 +71,8 @@ final class RowSummaries {
                 .toList();
         equatedColumns = new BoundColumns(side.equatedValues(), scope);
         words = new long[countRowWords()][0];
+        borrower = pool.createBorrower();
+        wordBuffers = Stream.generate(() -> borrower.bindBuffer(Words.class, Words::new)).limit(words.length).toList();
         scope.addConsumer(this::computeWords);
     }
 
@@ -114,15 +125,15 @@ final class RowSummaries {
         return words[words.length - 1];
     }
 
-    long getHeapBytes() {
-        return words.length == 0 ? 0 : (long) words.length * words[0].length * Long.BYTES;
-    }
-
     /** Summarizes the {@code count} rows of the input's current batch. */
     void evaluateBatch(int count) {
         if (words.length > 0) {
             scope.acceptBatch(count);
         }
+    }
+
+    void finishBatch() {
+        borrower.returnBuffers();
     }
 
     /** Removes all rows from the evaluated batch but the first {@code count} of the ascending {@code rows}. */
@@ -159,7 +170,11 @@ final class RowSummaries {
     }
 
     private void computeWords(int count) {
-        Arrays.setAll(words, index -> LongArrays.grow(words[index], count, 0));
+        for (int index = 0; index < words.length; index++) {
+            Words buffer = wordBuffers.get(index).get();
+            buffer.elements = LongArrays.grow(buffer.elements, count, 0);
+            words[index] = buffer.elements;
+        }
         if (selective) {
             Arrays.fill(words[0], 0, count, 0);
             for (int index = 0; index < predicateBits.length; index++) {
