@@ -16,7 +16,6 @@ import io.bullpen.runtime.ColumnReader;
 import io.bullpen.runtime.expression.ExpressionScope;
 import io.bullpen.runtime.state.KeyTable;
 import io.bullpen.state.Memory;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -115,13 +114,15 @@ final class JoinOutput {
         }
         if (column.equals(Join.LEFT_TIME) || left.getColumns().contains(column)) {
             ColumnReference stored = column.equals(Join.LEFT_TIME) ? PhysicalOperator.TIME : column;
-            return left.getFormat().bindColumn(stored, () -> leftRows, () -> count, columnBorrower.bindVector(column.type()));
+            return left.getFormat()
+                    .bindColumn(stored, () -> leftRows, () -> count, columnBorrower.bindVector(column.type()));
         }
         if (column.equals(PhysicalOperator.SEQUENCE)) {
             return bindWriter(column, result -> result.fillRows(count, -1));
         }
         ColumnReference stored = column.equals(Join.RIGHT_TIME) ? PhysicalOperator.TIME : column;
-        ColumnReader values = right.getFormat().bindColumn(stored, () -> rightRows, () -> count, columnBorrower.bindVector(column.type()));
+        ColumnReader values = right.getFormat()
+                .bindColumn(stored, () -> rightRows, () -> count, columnBorrower.bindVector(column.type()));
         return plan.outer() ? () -> markUnmatchedRows(values.read(), rightRows, count) : values;
     }
 

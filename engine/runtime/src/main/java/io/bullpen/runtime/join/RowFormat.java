@@ -108,7 +108,8 @@ record RowFormat(
     }
 
     /** Returns a reader of {@code column} in the rows at the current {@code addresses}. It is NULL if this format lacks it. */
-    ColumnReader bindColumn(ColumnReference column, Supplier<long[]> addresses, IntSupplier rowCount, Supplier<Vector> buffer) {
+    ColumnReader bindColumn(
+            ColumnReference column, Supplier<long[]> addresses, IntSupplier rowCount, Supplier<Vector> buffer) {
         int index = names.indexOf(column.name());
         if (index < 0) {
             return () -> {

@@ -1,14 +1,14 @@
 package io.bullpen.runtime.join;
 
-import java.util.function.Supplier;
-import io.bullpen.runtime.BufferPool;
 import io.bullpen.data.Vector;
+import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.state.OperatorState;
 import io.bullpen.state.EntryLog;
 import io.bullpen.state.Memory;
 import io.bullpen.state.RecordArray;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.BitSet;
+import java.util.function.Supplier;
 
 /**
  * The rows of one input of a join. They never change, and expire in the order of their arrival, so they are a log. A <em>chunk</em>

@@ -1,7 +1,5 @@
 package io.bullpen.runtime.join;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.Decimals;
 import io.bullpen.data.Hashing;
@@ -16,6 +14,8 @@ import io.bullpen.state.Memory;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Computes what {@link PairDemands} needs to know of the rows of one input, and stores it with them. A part that would be equal in
@@ -72,7 +72,9 @@ final class RowSummaries {
         equatedColumns = new BoundColumns(side.equatedValues(), scope);
         words = new long[countRowWords()][0];
         borrower = pool.createBorrower();
-        wordBuffers = Stream.generate(() -> borrower.bindBuffer(Words.class, Words::new)).limit(words.length).toList();
+        wordBuffers = Stream.generate(() -> borrower.bindBuffer(Words.class, Words::new))
+                .limit(words.length)
+                .toList();
         scope.addConsumer(this::computeWords);
     }
 

@@ -66,10 +66,11 @@ record GroupCall(
         return getFrame().unit() == Frame.Unit.ROWS && getFrame().preceding() < Retention.MAX_RING_ROWS;
     }
 
-    /** Returns 0 for a short bounded frame, and one more for each fourfold length beyond that. */
+    /** Returns 0 for a short bounded frame, and one more for each fourfold length beyond that. RANGE frames of 4 to 64 s have one class. */
     int getLengthClass() {
         long shortLength = getFrame().unit() == Frame.Unit.ROWS ? 1 << 10 : 4_000_000_000L;
         long multiple = Math.max(0, getFrame().preceding() - 1) / shortLength;
-        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(multiple), 2);
+        int lengthClass = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(multiple), 2);
+        return lengthClass == 1 && getFrame().unit() == Frame.Unit.RANGE ? 2 : lengthClass;
     }
 }
