@@ -21,6 +21,9 @@ public final class CheckpointTimer {
     /** Bounds the commits and files of a fast catch-up with little state. */
     private static final long MIN_PROGRESS_INTERVAL_MILLIS = 2000;
 
+    /** A promoted replica first commits the output that it has held, which an upload would delay. */
+    private static final long PROMOTION_DELAY_MILLIS = 2000;
+
     private final Scheduler clock;
     private Position position;
     private Position completePosition;
@@ -28,6 +31,7 @@ public final class CheckpointTimer {
     private long openedMillis;
     private Phase phase = Phase.IDLE;
     private boolean suspended;
+    private long deferredUntilMillis = Long.MIN_VALUE;
     private long affordableIntervalMillis;
 
     /** The accepted records below the last complete checkpoint of this timer, and when that began. */
@@ -61,6 +65,7 @@ public final class CheckpointTimer {
         return phase == Phase.IDLE
                 && !suspended
                 && end.isAbove(position)
+                && (intervalMillis == 0 || clock.getElapsedMillis() >= deferredUntilMillis)
                 && (getAgeMillis() >= intervalMillis || isDueByProgress(end, intervalMillis));
     }
 
@@ -101,8 +106,9 @@ public final class CheckpointTimer {
         }
     }
 
-    /** Gives up the open checkpoint, unless it {@link #isCommitting}, because some of its parts may never arrive. The next one is due at once. */
+    /** Gives up the open checkpoint, unless it {@link #isCommitting}, because some of its parts may never arrive. The next one follows the promotion. */
     public synchronized void abandonCheckpoint() {
+        deferredUntilMillis = clock.getElapsedMillis() + PROMOTION_DELAY_MILLIS;
         if (phase == Phase.OPEN || phase == Phase.DISCARDED) {
             phase = Phase.IDLE;
             position = completePosition;

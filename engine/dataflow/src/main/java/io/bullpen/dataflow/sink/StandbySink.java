@@ -91,13 +91,15 @@ public final class StandbySink implements TaskSink {
         this.isReleased = isReleased;
         sideOutputs.forEach(output -> addSideOutput(output.source(), output.record()));
         sideOutputs.clear();
-        while (!steps.isEmpty()) {
-            var _ = forwardStep(steps.removeFirst(), recovery);
-        }
+        List<HeldStep> uncommitted = steps.stream().map(step -> dropCommittedChunks(step, recovery)).toList();
+        steps.clear();
         heldBytes = 0;
         var _ = target.requireReadPositions();
-        target.expediteCommit();
-        target.flush();
+        // The oldest results are the latest, so their commit does not wait for the encoding and the transfer of the others.
+        List<HeldStep> withRows = uncommitted.stream().filter(step -> !step.chunks().isEmpty()).toList();
+        int olderCount = withRows.size() < 2 ? uncommitted.size() : uncommitted.indexOf(withRows.get(withRows.size() / 2));
+        commitSteps(uncommitted.subList(0, olderCount));
+        commitSteps(uncommitted.subList(olderCount, uncommitted.size()));
     }
 
     /** Notes that every side output that was read before the takeover has been added. */
@@ -111,7 +113,7 @@ public final class StandbySink implements TaskSink {
         HeldStep step = new HeldStep(computed, end, chunks);
         computed = end;
         if (inherited != null) {
-            return forwardStep(step, inherited);
+            return target.addStep(end, dropCommittedChunks(step, inherited).chunks());
         }
         steps.add(step);
         heldBytes += step.countBytes();
@@ -201,7 +203,15 @@ public final class StandbySink implements TaskSink {
         return committed.timeNanos() > source.watermarkNanos();
     }
 
-    private CompletableFuture<Void> forwardStep(HeldStep step, Generation.Recovery recovery) {
+    private void commitSteps(List<HeldStep> uncommitted) {
+        for (HeldStep step : uncommitted) {
+            var _ = target.addStep(step.end(), step.chunks());
+        }
+        target.expediteCommit();
+        target.flush();
+    }
+
+    private static HeldStep dropCommittedChunks(HeldStep step, Generation.Recovery recovery) {
         List<PagedChunk> uncommitted = new ArrayList<>();
         for (PagedChunk chunk : step.chunks()) {
             // A query that ended before the checkpoint may have left the catalog, and then has no position.
@@ -212,6 +222,6 @@ public final class StandbySink implements TaskSink {
                 uncommitted.add(chunk);
             }
         }
-        return target.addStep(step.end(), uncommitted);
+        return new HeldStep(step.start(), step.end(), uncommitted);
     }
 }

@@ -35,6 +35,7 @@ class StandbySinkTest implements TaskSink {
     private final StandbySink sink =
             new StandbySink(this, new SimulatedProcess(simulator).createThread(), Position.atTime(0), MAX_HELD_BYTES);
     private final List<String> written = new ArrayList<>();
+    private final List<String> lastFlushedChunks = new ArrayList<>();
 
     @Test
     void writesEachOutputFromItsOwnPositionAfterATakeover() {
@@ -44,6 +45,15 @@ class StandbySinkTest implements TaskSink {
         takeOver(/* checkpointNanos= */ 0, 10, 20);
 
         assertThat(written).containsExactly("0@20", "0@30", "1@30");
+    }
+
+    @Test
+    void commitsTheOlderHalfOfTheUncommittedStepsFirst() {
+        addSteps(10, 20, 30, 40, 50, 60);
+
+        takeOver(/* checkpointNanos= */ 0, 20, 20);
+
+        assertThat(lastFlushedChunks).containsExactly("1@40", "1@60");
     }
 
     @Test
@@ -170,7 +180,11 @@ class StandbySinkTest implements TaskSink {
     public void expediteCommit() {}
 
     @Override
-    public void flush() {}
+    public void flush() {
+        if (!written.isEmpty()) {
+            lastFlushedChunks.add(written.getLast());
+        }
+    }
 
     @Override
     public boolean isFull() {
