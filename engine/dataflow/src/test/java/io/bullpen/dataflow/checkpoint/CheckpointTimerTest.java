@@ -6,6 +6,7 @@ import io.bullpen.data.Position;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,6 +29,21 @@ class CheckpointTimerTest {
         timer.completeCheckpoint(supersededBytes, 123 + 5 * eventsPerSecond);
 
         assertThat(timer.getAffordableIntervalMillis()).isEqualTo(expectedMillis);
+    }
+
+    @Test
+    void defersAllButUrgentCheckpointsAfterAPromotion() {
+        Simulator simulator = new Simulator(1);
+        CheckpointTimer timer = new CheckpointTimer(new SimulatedProcess(simulator).createThread(), Position.atTime(0));
+        simulator.runFor(INTERVAL_MILLIS);
+        timer.openCheckpoint(1, Position.atTime(1));
+
+        timer.abandonCheckpoint();
+
+        assertThat(timer.isDue(Position.atTime(2), 0)).isTrue();
+        assertThat(timer.isDue(Position.atTime(2), INTERVAL_MILLIS)).isFalse();
+        simulator.runFor(2000);
+        assertThat(timer.isDue(Position.atTime(2), INTERVAL_MILLIS)).isTrue();
     }
 
     /** {@code speed} is the event time per unit of wall-clock time. */

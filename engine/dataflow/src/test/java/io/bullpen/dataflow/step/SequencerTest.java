@@ -255,6 +255,24 @@ class SequencerTest {
         assertStepEnds(10, 30, 40, 100);
     }
 
+    /** The previous generation has sent its partial aggregates at that checkpoint, and this one still has them. */
+    @Test
+    void admitsNoReplicaAtAnInheritedCheckpointThatWasNoCutOfItsOwn() {
+        startStandby();
+        followSteps(catalog.version(), /* committedNanos= */ 10);
+        reportLimit(100);
+        sequencer.takeOver(createRecovery(Position.atTime(10))
+                .withCheckpoint(Checkpoint.createInitial(Position.atTime(10), List.of())));
+        assertStepEnds(10);
+        assertThat(sequencer.admitReplica(steps.getLast())).isFalse();
+
+        simulator.runFor(10_000);
+        reportLimit(100);
+
+        assertStepEnds(10, 100);
+        assertThat(sequencer.admitReplica(steps.getLast())).isTrue();
+    }
+
     private void followSteps(long catalogVersion, long committedNanos, long... endsNanos) {
         List<Position> ends =
                 Arrays.stream(endsNanos).mapToObj(Position::atTime).toList();

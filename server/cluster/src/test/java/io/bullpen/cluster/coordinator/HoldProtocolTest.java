@@ -14,7 +14,9 @@ import io.bullpen.catalog.RowCounts;
 import io.bullpen.cluster.control.ClusterControl;
 import io.bullpen.cluster.protocol.NodeMessage;
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.protocol.RecentOutcomes;
 import io.bullpen.dataflow.protocol.TaskId;
+import io.bullpen.dataflow.protocol.TaskStatus;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
 import java.util.ArrayList;
@@ -74,6 +76,22 @@ class HoldProtocolTest {
         sendReply(new TaskId(1, 1, 0), catalog.version(), 10);
 
         assertThat(cut).isCompletedWithValue(OptionalLong.of(expectedNanos));
+    }
+
+    /** A replica has read the records up to the last step, at time 70, and has left since. */
+    @ParameterizedTest
+    @CsvSource({"69, false", "70, true"})
+    void holdsReadersOnlyOnceTheyHavePassedTheStepsOfARemovedReplica(long watermarkNanos, boolean expectedHeld) {
+        catalog = catalog.apply(List.of(
+                new DataflowChange.AddReplicas(Map.of(1, new Generation.TaskSlot("other", 1, "other", 1))).forDataflow(3),
+                new DataflowChange.RemoveReplicas(List.of(2)).forDataflow(3)));
+        var cut = requestHold(new ClusterControl.Hold.Readers("other"));
+        var partition = new TaskStatus.PartitionStatus("other", 0, 5, 9, watermarkNanos, 0, 0, RecentOutcomes.NONE, null, null, List.of(), null);
+
+        sendReply(new TaskId(3, 1, 0), catalog.version(), 70);
+        protocol.onReply(new NodeMessage.HoldReply(new TaskId(3, 1, 1), catalog.version(), Long.MIN_VALUE, List.of(partition)));
+
+        assertThat(cut).isCompletedWithValue(expectedHeld ? OptionalLong.of(70) : OptionalLong.empty());
     }
 
     @Test
