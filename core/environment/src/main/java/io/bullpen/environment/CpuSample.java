@@ -21,6 +21,11 @@ public record CpuSample(
         return computeShare(stalledMicros, elapsedMicros);
     }
 
+    /** Is {@link #computeStalledShare}, except that a timer may have waited for the process's own threads. */
+    public double computeStoppedShare() {
+        return Math.min(computeStalledShare(), 1 - computeShare(coreMicros, elapsedMicros));
+    }
+
     /** Returns the part of the time in which the busiest thread had an action. */
     public double computeUtilization() {
         return computeShare(busyMicros, elapsedMicros);

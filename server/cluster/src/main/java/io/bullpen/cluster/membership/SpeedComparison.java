@@ -37,6 +37,8 @@ final class SpeedComparison {
                 .filter(member -> !member.getHeartbeat().tasks().isEmpty())
                 .toList();
         long maxAgeMillis = NodeEnvironment.computeHeartbeatIntervalMillis(assigned.size()) * 3L / 2;
+        double medianStoppedShare = -findUpperMedian(running, speed -> -speed.getStoppedShare(maxAgeMillis));
+        running.forEach(member -> member.getSpeed().setMedianStoppedShare(medianStoppedShare));
         double medianSpeed = findUpperMedian(running, speed -> speed.getReferenceSpeed(maxAgeMillis));
         // A saturated network delays the replies of all workers that have tasks, and of no others.
         long medianRoundTripMillis =

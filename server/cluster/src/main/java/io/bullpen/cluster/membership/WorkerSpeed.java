@@ -59,6 +59,8 @@ final class WorkerSpeed {
     private final Scheduler clock;
     private final List<CpuSample> pendingSamples = new ArrayList<>();
     private final RoundTrips roundTrips = new RoundTrips();
+    private double latestStoppedShare;
+    private double medianStoppedShare;
     private double latestSpeed;
     private long latestMillis;
     private double averageSpeed;
@@ -88,6 +90,7 @@ final class WorkerSpeed {
             // stand out.
             latestSpeed = sample.computeSpeed() * sample.computeCpuShare();
             averageSpeed = averageSpeed == 0 ? latestSpeed : updateAverage(averageSpeed, latestSpeed, sample);
+            latestStoppedShare = sample.computeStoppedShare();
             latestMillis = clock.getElapsedMillis();
             pendingSamples.add(sample);
         }
@@ -113,6 +116,16 @@ final class WorkerSpeed {
         return roundTripMillis > RoundTrips.MAX_EXTRA_MILLIS && getRoundTripMillis() <= RoundTrips.MAX_EXTRA_MILLIS;
     }
 
+    /** Is 1 if the last sample is older than {@code maxAgeMillis}, for the reason of {@link #getReferenceSpeed}. */
+    double getStoppedShare(long maxAgeMillis) {
+        return clock.getElapsedMillis() - latestMillis > maxAgeMillis ? 1 : latestStoppedShare;
+    }
+
+    /** Applies to the next {@link #compareWithMedian}. */
+    void setMedianStoppedShare(double share) {
+        medianStoppedShare = share;
+    }
+
     long getRoundTripMillis() {
         return roundTrips.getMillis();
     }
@@ -130,7 +143,9 @@ final class WorkerSpeed {
         amongMany = hasManyTasks;
         extraRoundTripMillis = getRoundTripMillis() - medianRoundTripMillis;
         for (CpuSample sample : pendingSamples) {
-            judgeSample(sample, medianSpeed > 0 ? Math.min(1, sample.computeSpeed() / medianSpeed) : 1);
+            double speed = medianSpeed > 0 ? Math.min(1, sample.computeSpeed() / medianSpeed) : 1;
+            // Busy peers have a low reference speed, which must not hide the time in which only this process was stopped.
+            judgeSample(sample, Math.min(speed, 1 - sample.computeStoppedShare() + medianStoppedShare));
         }
         pendingSamples.clear();
     }

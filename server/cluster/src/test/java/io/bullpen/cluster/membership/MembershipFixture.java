@@ -37,6 +37,10 @@ abstract class MembershipFixture {
             boolean draining,
             boolean warming,
             List<NodeMessage.GenerationFailure> failures) {
+        return createHeartbeat(id, incarnation, draining, warming, CpuSample.EMPTY, failures);
+    }
+
+    static NodeMessage.Heartbeat createHeartbeat(String id, long incarnation, boolean draining, boolean warming, CpuSample cpu, List<NodeMessage.GenerationFailure> failures) {
         return new NodeMessage.Heartbeat(
                 new NodeMessage.WorkerIdentity(id, incarnation, id, 1),
                 0,
@@ -46,7 +50,7 @@ abstract class MembershipFixture {
                 0,
                 draining,
                 warming,
-                CpuSample.EMPTY,
+                cpu,
                 List.of(),
                 failures,
                 List.of(),
