@@ -67,7 +67,7 @@ final class Fragment {
         sampler = context.sampler();
         stages = new StageList(context.location(), channelIndexes);
         stateGauge = gauges.addGauge(0L, stages::measureStateBytes);
-        outputs = new OutputCollector(context.pages());
+        outputs = new OutputCollector(context.pages(), context.committedOutputs());
     }
 
     BufferPool getPool() {
@@ -143,6 +143,7 @@ final class Fragment {
                     () -> run.runPart(() -> {
                         timer.setClock(clock);
                         sampler.addTimer(timer);
+                        outputs.beginStep(step.end());
                         stage.beginStep(step);
                         input.run();
                     }));

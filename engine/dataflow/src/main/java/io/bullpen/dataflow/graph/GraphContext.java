@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph;
 
+import io.bullpen.dataflow.graph.output.CommittedOutputs;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.environment.WorkQueue;
 import io.bullpen.exchange.ExchangeResources;
@@ -21,7 +22,8 @@ public record GraphContext(
         WorkQueue queue,
         LongSupplier nanoClock,
         StoppedQueries stoppedQueries,
-        OperatorSampler sampler) {
+        OperatorSampler sampler,
+ CommittedOutputs committedOutputs) {
     /** Creates the context of graphs whose queries are never stopped. */
     public GraphContext(
             TaskLocation location,
@@ -30,7 +32,7 @@ public record GraphContext(
             WorkQueue sourceQueue,
             WorkQueue queue,
             LongSupplier nanoClock) {
-        this(location, pages, exchanges, sourceQueue, queue, nanoClock, new StoppedQueries(), new OperatorSampler());
+        this(location, pages, exchanges, sourceQueue, queue, nanoClock, new StoppedQueries(), new OperatorSampler(), new CommittedOutputs());
     }
 
     /** Returns the context of graphs that do all of their work on the calling thread. */

@@ -6,6 +6,7 @@ import io.bullpen.dataflow.checkpoint.PageFetchException;
 import io.bullpen.dataflow.graph.GraphContext;
 import io.bullpen.dataflow.graph.TaskLocation;
 import io.bullpen.dataflow.graph.state.StoredState;
+import io.bullpen.dataflow.graph.output.CommittedOutputs;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.ShardAssignment;
@@ -81,7 +82,7 @@ final class ShardActor {
                 fragmentQueue,
                 items::getElapsedNanos,
                 resources.stoppedQueries(),
-                resources.sampler());
+                resources.sampler(), new CommittedOutputs());
     }
 
     int getIndex() {

@@ -3,6 +3,7 @@ package io.bullpen.dataflow.graph;
 import io.bullpen.data.ByteSlice;
 import io.bullpen.data.KeyGroups;
 import io.bullpen.data.Position;
+import io.bullpen.dataflow.graph.output.CommittedOutputs;
 import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.memory.PageList;
 import io.bullpen.dataflow.memory.PageStore;
@@ -185,7 +186,7 @@ final class GraphDriver {
                     queue,
                     () -> 0,
                     stoppedQueries,
-                    new OperatorSampler());
+                    new OperatorSampler(), new CommittedOutputs());
             TaskGraph graph = OperatorGraph.create(plan, scenario.getReferenceRows(), context);
             DrivenTask reader = started.get(index);
             for (int earlier = 0; earlier < getTaskCount(); earlier++) {

@@ -27,6 +27,11 @@ public final class OutputBuffers {
         rowCounts = new int[outputCount];
     }
 
+    /** Returns true if the query's records of the current step would be dropped. These buffers must be those of its results. */
+    boolean isStepCommitted() {
+        return collector.isStepCommitted(queryId, writers.length);
+    }
+
     /** Returns the writer of each output. The caller reports what it appends to {@link #addRowCount} and {@link #finishAppending}. */
     ByteWriter[] openWriters() {
         if (!open) {

@@ -1,5 +1,6 @@
 package io.bullpen.dataflow.graph.output;
 
+import io.bullpen.data.Position;
 import io.bullpen.dataflow.memory.PageStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,14 +16,25 @@ public final class OutputCollector {
     private static final int OPEN_DIVISOR = 8;
 
     private final PageStore store;
+    private final CommittedOutputs committed;
     private final long maxOpenBytes;
     private final List<OutputBuffers> openOutputs = new ArrayList<>();
     private List<PagedChunk> chunks = new ArrayList<>();
     private long openBytes;
+    private Position stepEnd = Position.BEGINNING;
 
-    public OutputCollector(PageStore store) {
+    public OutputCollector(PageStore store, CommittedOutputs committed) {
+        this.committed = committed;
         this.store = store;
         maxOpenBytes = store.getReservation().getThreadShareBytes() / OPEN_DIVISOR;
+    }
+
+    public void beginStep(Position end) {
+        stepEnd = end;
+    }
+
+    boolean isStepCommitted(int queryId, int partitionCount) {
+        return committed.coversStep(queryId, partitionCount, stepEnd);
     }
 
     OutgoingBuffer createBuffer() {

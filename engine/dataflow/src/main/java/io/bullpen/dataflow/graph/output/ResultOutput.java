@@ -51,6 +51,9 @@ public final class ResultOutput implements BatchConsumer {
 
     @Override
     public void acceptBatch(int rowCount) {
+        if (buffers.isStepCommitted()) {
+            return;
+        }
         if (shared != null && shared.tryBeginBatch(rowCount)) {
             int[] partitions = assignPartitions(RowMask.listAllRows(), rowCount, rowCount);
             shared.appendRecords(rowCount, partitions, buffers.openWriters());
