@@ -3,6 +3,7 @@ package io.bullpen.dataflow.task;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
+import io.bullpen.dataflow.graph.OperatorException;
 import io.bullpen.dataflow.graph.OperatorSampler;
 import io.bullpen.dataflow.graph.StoppedQueries;
 import io.bullpen.dataflow.protocol.QueryStop;
@@ -73,6 +74,7 @@ final class QueryStopper implements OverloadDetector.Candidates {
 
     /** Returns the stops whose failures {@code newCatalog} is the first to have. */
     List<QueryStop> onCatalog(Catalog newCatalog) {
+        stopped.getPendingReasons().keySet().forEach(queryId -> checkRemoval(queryId, newCatalog));
         catalog = newCatalog;
         boolean allowed = catalog.isActive(task.dataflowId(), task.generation())
                 && Objects.requireNonNull(catalog.dataflows().get(task.dataflowId()))
@@ -85,6 +87,22 @@ final class QueryStopper implements OverloadDetector.Candidates {
                 .filter(id -> !catalog.queries().containsKey(id))
                 .forEach(stopped::markRecorded);
         return removeRecordedStops();
+    }
+
+    /**
+     * A replacement removes a version whose output has not begun. No failure then records its stop, although the writers have dropped the rows of
+     * the earlier versions, and the next version may share its incomplete state. Only a replay from the checkpoint repairs both.
+     */
+    private void checkRemoval(int stoppedId, Catalog newCatalog) {
+        QueryEntry version = catalog.queries().get(stoppedId);
+        if (version != null
+                && !newCatalog.queries().containsKey(stoppedId)
+                && newCatalog.findFailure(version.topic()).filter(failure -> failure.lastVersionId() >= stoppedId).isEmpty()
+                && newCatalog.listQueries(task.dataflowId()).stream().anyMatch(other -> other.topic().equals(version.topic()))) {
+            throw new OperatorException(
+                    List.of(stoppedId),
+                    new IllegalStateException("version %d of query %s was removed while it was stopped".formatted(stoppedId, version.query().name())));
+        }
     }
 
     private List<QueryStop> removeRecordedStops() {

@@ -2,6 +2,7 @@ package io.bullpen.faults.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bullpen.catalog.Namespace;
 import io.bullpen.faults.fixture.ClusterFixture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,6 +145,26 @@ class CostlyQueryTest extends ClusterFixture implements ClusterInternals {
         runFeedWithCurrentOutput("totals", 5000);
 
         assertThat(getCatalog().failures()).hasSize(1);
+    }
+
+    /** The writers omit the topic, and so the rows of the first version, while the leader reads the positions. */
+    @Test
+    void losesNoRowIfAStoppedVersionIsReplacedBeforeItsOutputBegins() {
+        String sql = "CREATE OR REPLACE QUERY windows AS SELECT name, window_end, %s AS v FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time),"
+                + " INTERVAL '0.2' SECOND, INTERVAL '6' SECOND)) GROUP BY name, window_start, window_end";
+        execute(sql.formatted("COUNT(*)"));
+        runFeed(8000);
+        execute(sql.formatted("SUM(CHAR_LENGTH(name))"));
+        runFeed(1500);
+        int stoppedId = getProgress("windows").entry().query().id();
+        cluster.getProcess("coordinator").delayRequests(Namespace.DEFAULT.getPositionTopicPrefix(), 1500);
+        isolateQuery("windows");
+        runFeed(700);
+
+        execute(sql.formatted("SUM(CHAR_LENGTH(name)) + 1"));
+
+        assertThat(getCatalog().queries()).doesNotContainKey(stoppedId);
+        assertBothAreExact();
     }
 
     @Test
