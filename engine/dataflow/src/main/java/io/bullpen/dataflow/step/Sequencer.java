@@ -313,7 +313,7 @@ public final class Sequencer {
         checkpoints.onStep(lastEnd, end);
         boolean checkpoint =
                 role instanceof SequencerRole.Active && checkpoints.tryOpenCheckpoint(lastStep + 1, lastEnd, end);
-        // Shards exchange the state of split keys in the first step of a graph, and no checkpoint has those copies.
+        // A join broadcasts the state of split keys in the first step of a graph, and no checkpoint has those copies.
         planChange |= checkpoint && hasJoiningReplica && cuts.slicesRowsAt(end);
         lastStep++;
         lastBuildStep = needsGraph && end.isAbove(lastEnd) ? lastStep : lastBuildStep;

@@ -18,6 +18,7 @@ import io.bullpen.dataflow.checkpoint.CheckpointTimer;
 import io.bullpen.dataflow.protocol.TaskMessage;
 import io.bullpen.dataflow.protocol.TaskSettings;
 import io.bullpen.environment.Scope;
+import io.bullpen.plan.physical.KeySplit;
 import io.bullpen.plan.physical.PlanChoices;
 import io.bullpen.plan.physical.Strategy;
 import io.bullpen.plan.table.StreamTable;
@@ -34,6 +35,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Event times are small numbers of nanoseconds, so no step passes a whole second unless a test says so. */
 class SequencerTest {
@@ -270,6 +273,27 @@ class SequencerTest {
         reportLimit(100);
 
         assertStepEnds(10, 100);
+        assertThat(sequencer.admitReplica(steps.getLast())).isTrue();
+    }
+
+    /** A join broadcasts the state of a split key only in the first step of a graph. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebuildsAPlanWithSplitKeysWhereAReplicaStarts(boolean joinsBeforeTheCheckpoint) {
+        startSequencer();
+        var split = new KeySplit("name", List.of(new KeySplit.SplitKey("frequent", 0.5)));
+        recordChanges(catalog.getPlan(DATAFLOW_ID).withVersion(0, PlanChoices.NONE.withKeySplits(List.of(split)), 0));
+        reportLimit(10);
+        sequencer.setJoining(joinsBeforeTheCheckpoint);
+        simulator.runFor(10_000);
+        reportLimit(20);
+        assertThat(steps.getLast().checkpoint()).isTrue();
+        assertThat(sequencer.admitReplica(steps.getLast())).isEqualTo(joinsBeforeTheCheckpoint);
+
+        reportLimit(20);
+
+        assertThat(steps.getLast().end()).isEqualTo(Position.atTime(20));
+        assertThat(steps.getLast().planChange()).isTrue();
         assertThat(sequencer.admitReplica(steps.getLast())).isTrue();
     }
 

@@ -26,7 +26,6 @@ class ReplicaInputTest extends ClockLeadFixture implements ClusterInternals {
         execute("ALTER TABLE events SET ('parallelism' = '4')");
     }
 
-    /** A shard keeps the running state of other shards' keys, which no checkpoint has. */
     @Test
     void givesAJoiningReplicaTheStateOfSlicedKeys() {
         execute("CREATE QUERY totals WITH ('partitioning' = 'time') AS SELECT name, COUNT(*) OVER (PARTITION BY name ORDER BY event_time ROWS 500 PRECEDING) AS total FROM events");
