@@ -23,7 +23,7 @@ public record GraphContext(
         LongSupplier nanoClock,
         StoppedQueries stoppedQueries,
         OperatorSampler sampler,
- CommittedOutputs committedOutputs) {
+        CommittedOutputs committedOutputs) {
     /** Creates the context of graphs whose queries are never stopped. */
     public GraphContext(
             TaskLocation location,
@@ -32,7 +32,16 @@ public record GraphContext(
             WorkQueue sourceQueue,
             WorkQueue queue,
             LongSupplier nanoClock) {
-        this(location, pages, exchanges, sourceQueue, queue, nanoClock, new StoppedQueries(), new OperatorSampler(), new CommittedOutputs());
+        this(
+                location,
+                pages,
+                exchanges,
+                sourceQueue,
+                queue,
+                nanoClock,
+                new StoppedQueries(),
+                new OperatorSampler(),
+                new CommittedOutputs());
     }
 
     /** Returns the context of graphs that do all of their work on the calling thread. */

@@ -91,13 +91,17 @@ public final class StandbySink implements TaskSink {
         this.isReleased = isReleased;
         sideOutputs.forEach(output -> addSideOutput(output.source(), output.record()));
         sideOutputs.clear();
-        List<HeldStep> uncommitted = steps.stream().map(step -> dropCommittedChunks(step, recovery)).toList();
+        List<HeldStep> uncommitted =
+                steps.stream().map(step -> dropCommittedChunks(step, recovery)).toList();
         steps.clear();
         heldBytes = 0;
         var _ = target.requireReadPositions();
-        // The oldest results are the latest, so their commit does not wait for the encoding and the transfer of the others.
-        List<HeldStep> withRows = uncommitted.stream().filter(step -> !step.chunks().isEmpty()).toList();
-        int olderCount = withRows.size() < 2 ? uncommitted.size() : uncommitted.indexOf(withRows.get(withRows.size() / 2));
+        // The oldest results are the latest, so their commit does not wait for the encoding and the transfer of the
+        // others.
+        List<HeldStep> withRows =
+                uncommitted.stream().filter(step -> !step.chunks().isEmpty()).toList();
+        int olderCount =
+                withRows.size() < 2 ? uncommitted.size() : uncommitted.indexOf(withRows.get(withRows.size() / 2));
         commitSteps(uncommitted.subList(0, olderCount));
         commitSteps(uncommitted.subList(olderCount, uncommitted.size()));
     }

@@ -3,7 +3,6 @@ package io.bullpen.dataflow.task;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.catalog.QueryFailure;
-import io.bullpen.dataflow.graph.OperatorException;
 import io.bullpen.dataflow.graph.OperatorSampler;
 import io.bullpen.dataflow.graph.StoppedQueries;
 import io.bullpen.dataflow.protocol.QueryStop;
@@ -52,6 +51,7 @@ final class QueryStopper implements OverloadDetector.Candidates {
     private Catalog catalog = Catalog.EMPTY;
     private boolean sampling;
     private long checkpointNanos = Long.MIN_VALUE;
+    private long announcedNanos = Long.MIN_VALUE;
     private long finishedStep;
     private long computedRowCount;
 
@@ -74,7 +74,6 @@ final class QueryStopper implements OverloadDetector.Candidates {
 
     /** Returns the stops whose failures {@code newCatalog} is the first to have. */
     List<QueryStop> onCatalog(Catalog newCatalog) {
-        stopped.getPendingReasons().keySet().forEach(queryId -> checkRemoval(queryId, newCatalog));
         catalog = newCatalog;
         boolean allowed = catalog.isActive(task.dataflowId(), task.generation())
                 && Objects.requireNonNull(catalog.dataflows().get(task.dataflowId()))
@@ -87,22 +86,6 @@ final class QueryStopper implements OverloadDetector.Candidates {
                 .filter(id -> !catalog.queries().containsKey(id))
                 .forEach(stopped::markRecorded);
         return removeRecordedStops();
-    }
-
-    /**
-     * A replacement removes a version whose output has not begun. No failure then records its stop, although the writers have dropped the rows of
-     * the earlier versions, and the next version may share its incomplete state. Only a replay from the checkpoint repairs both.
-     */
-    private void checkRemoval(int stoppedId, Catalog newCatalog) {
-        QueryEntry version = catalog.queries().get(stoppedId);
-        if (version != null
-                && !newCatalog.queries().containsKey(stoppedId)
-                && newCatalog.findFailure(version.topic()).filter(failure -> failure.lastVersionId() >= stoppedId).isEmpty()
-                && newCatalog.listQueries(task.dataflowId()).stream().anyMatch(other -> other.topic().equals(version.topic()))) {
-            throw new OperatorException(
-                    List.of(stoppedId),
-                    new IllegalStateException("version %d of query %s was removed while it was stopped".formatted(stoppedId, version.query().name())));
-        }
     }
 
     private List<QueryStop> removeRecordedStops() {
@@ -132,6 +115,7 @@ final class QueryStopper implements OverloadDetector.Candidates {
 
     void onStepStart(TaskMessage.StepStart start) {
         checkpointNanos = start.lastCheckpoint().timeNanos();
+        announcedNanos = start.end().timeNanos();
         detector.onStepStart(start.step(), start.backlogged());
         scope.schedule(FIRST_SAMPLE_MILLIS, () -> {
             if (!sampling && (start.step() > finishedStep || start.backlogged())) {
@@ -152,7 +136,8 @@ final class QueryStopper implements OverloadDetector.Candidates {
     /** Moves the queries of {@code queryIds} to dataflows of their own, if that is possible. */
     void isolateQueries(Collection<Integer> queryIds, String cause) {
         for (int queryId : queryIds) {
-            if (stopped.tryStopQueries(List.of(queryId), QueryFailure.formatIsolationReason(cause))) {
+            if (hasEnteredPlan(queryId)
+                    && stopped.tryStopQueries(List.of(queryId), QueryFailure.formatIsolationReason(cause))) {
                 LOGGER.warn("{} stops query {}, because {}", task, queryId, cause);
             }
         }
@@ -174,6 +159,12 @@ final class QueryStopper implements OverloadDetector.Candidates {
                         .anyMatch(other -> other.query().id() != queryId
                                 && other.topic().equals(entry.topic())
                                 && !other.isFinishedAt(checkpointNanos));
+    }
+
+    /** Until then a replacement removes the version, so no failure would record that the writers have dropped the rows of its topic. */
+    private boolean hasEnteredPlan(int queryId) {
+        QueryEntry entry = catalog.queries().get(queryId);
+        return entry != null && entry.getEntryNanos() < announcedNanos;
     }
 
     private void sampleOperators() {

@@ -94,7 +94,8 @@ final class Shard {
         var links = new ShardLinks(task.links(), assignment.shard(), settings.maxSingleRowTasks());
 
         var graphs = new GraphSwitcher(assignment, context, host.getPlanCache(), scope, store, readers);
-        context.committedOutputs().setPositions(assignment.getGeneration().recovery().outputs());
+        context.committedOutputs()
+                .setPositions(assignment.getGeneration().recovery().outputs());
         var router = new OutputRouter(
                 assignment.shard(),
                 pages,

@@ -5,8 +5,8 @@ import io.bullpen.dataflow.checkpoint.CheckpointStore;
 import io.bullpen.dataflow.checkpoint.PageFetchException;
 import io.bullpen.dataflow.graph.GraphContext;
 import io.bullpen.dataflow.graph.TaskLocation;
-import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.graph.output.CommittedOutputs;
+import io.bullpen.dataflow.graph.state.StoredState;
 import io.bullpen.dataflow.host.TaskHost;
 import io.bullpen.dataflow.memory.PageStore;
 import io.bullpen.dataflow.protocol.ShardAssignment;
@@ -82,7 +82,8 @@ final class ShardActor {
                 fragmentQueue,
                 items::getElapsedNanos,
                 resources.stoppedQueries(),
-                resources.sampler(), new CommittedOutputs());
+                resources.sampler(),
+                new CommittedOutputs());
     }
 
     int getIndex() {

@@ -186,7 +186,8 @@ final class GraphDriver {
                     queue,
                     () -> 0,
                     stoppedQueries,
-                    new OperatorSampler(), new CommittedOutputs());
+                    new OperatorSampler(),
+                    new CommittedOutputs());
             TaskGraph graph = OperatorGraph.create(plan, scenario.getReferenceRows(), context);
             DrivenTask reader = started.get(index);
             for (int earlier = 0; earlier < getTaskCount(); earlier++) {

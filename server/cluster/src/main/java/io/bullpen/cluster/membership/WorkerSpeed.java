@@ -144,7 +144,8 @@ final class WorkerSpeed {
         extraRoundTripMillis = getRoundTripMillis() - medianRoundTripMillis;
         for (CpuSample sample : pendingSamples) {
             double speed = medianSpeed > 0 ? Math.min(1, sample.computeSpeed() / medianSpeed) : 1;
-            // Busy peers have a low reference speed, which must not hide the time in which only this process was stopped.
+            // Busy peers have a low reference speed, which must not hide the time in which only this process was
+            // stopped.
             judgeSample(sample, Math.min(speed, 1 - sample.computeStoppedShare() + medianStoppedShare));
         }
         pendingSamples.clear();

@@ -83,13 +83,16 @@ class HoldProtocolTest {
     @CsvSource({"69, false", "70, true"})
     void holdsReadersOnlyOnceTheyHavePassedTheStepsOfARemovedReplica(long watermarkNanos, boolean expectedHeld) {
         catalog = catalog.apply(List.of(
-                new DataflowChange.AddReplicas(Map.of(1, new Generation.TaskSlot("other", 1, "other", 1))).forDataflow(3),
+                new DataflowChange.AddReplicas(Map.of(1, new Generation.TaskSlot("other", 1, "other", 1)))
+                        .forDataflow(3),
                 new DataflowChange.RemoveReplicas(List.of(2)).forDataflow(3)));
         var cut = requestHold(new ClusterControl.Hold.Readers("other"));
-        var partition = new TaskStatus.PartitionStatus("other", 0, 5, 9, watermarkNanos, 0, 0, RecentOutcomes.NONE, null, null, List.of(), null);
+        var partition = new TaskStatus.PartitionStatus(
+                "other", 0, 5, 9, watermarkNanos, 0, 0, RecentOutcomes.NONE, null, null, List.of(), null);
 
         sendReply(new TaskId(3, 1, 0), catalog.version(), 70);
-        protocol.onReply(new NodeMessage.HoldReply(new TaskId(3, 1, 1), catalog.version(), Long.MIN_VALUE, List.of(partition)));
+        protocol.onReply(
+                new NodeMessage.HoldReply(new TaskId(3, 1, 1), catalog.version(), Long.MIN_VALUE, List.of(partition)));
 
         assertThat(cut).isCompletedWithValue(expectedHeld ? OptionalLong.of(70) : OptionalLong.empty());
     }

@@ -40,7 +40,13 @@ abstract class MembershipFixture {
         return createHeartbeat(id, incarnation, draining, warming, CpuSample.EMPTY, failures);
     }
 
-    static NodeMessage.Heartbeat createHeartbeat(String id, long incarnation, boolean draining, boolean warming, CpuSample cpu, List<NodeMessage.GenerationFailure> failures) {
+    static NodeMessage.Heartbeat createHeartbeat(
+            String id,
+            long incarnation,
+            boolean draining,
+            boolean warming,
+            CpuSample cpu,
+            List<NodeMessage.GenerationFailure> failures) {
         return new NodeMessage.Heartbeat(
                 new NodeMessage.WorkerIdentity(id, incarnation, id, 1),
                 0,

@@ -27,11 +27,13 @@ class WorkerSpeedTest extends MembershipFixture {
             membership.compareSpeeds();
         }
 
-        assertThat(membership.isDegraded(membership.listUsableSlots().getFirst())).isEqualTo(expectedDegraded);
+        assertThat(membership.isDegraded(membership.listUsableSlots().getFirst()))
+                .isEqualTo(expectedDegraded);
     }
 
     private void sendSample(String worker, CpuSample sample) {
-        NodeMessage.Heartbeat heartbeat = createHeartbeat(worker, 1, /* draining= */ false, /* warming= */ false, sample, List.of());
+        NodeMessage.Heartbeat heartbeat =
+                createHeartbeat(worker, 1, /* draining= */ false, /* warming= */ false, sample, List.of());
         membership.onHeartbeat(heartbeat, 0, /* leaderConnectedToLog= */ true);
     }
 }

@@ -147,15 +147,16 @@ class CostlyQueryTest extends ClusterFixture implements ClusterInternals {
         assertThat(getCatalog().failures()).hasSize(1);
     }
 
-    /** The writers omit the topic, and so the rows of the first version, while the leader reads the positions. */
+    /** A stop would make the writers omit the topic, and no failure would record that once the version is removed. */
     @Test
-    void losesNoRowIfAStoppedVersionIsReplacedBeforeItsOutputBegins() {
-        String sql = "CREATE OR REPLACE QUERY windows AS SELECT name, window_end, %s AS v FROM TABLE(HOP(TABLE events, DESCRIPTOR(event_time),"
-                + " INTERVAL '0.2' SECOND, INTERVAL '6' SECOND)) GROUP BY name, window_start, window_end";
+    void stopsNoVersionThatAReplacementCanStillRemove() {
+        String sql =
+                "CREATE OR REPLACE QUERY windows AS SELECT name, window_end, %s AS v FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time),"
+                        + " INTERVAL '10' SECOND)) GROUP BY name, window_start, window_end";
         execute(sql.formatted("COUNT(*)"));
-        runFeed(8000);
+        runFeed(5000);
         execute(sql.formatted("SUM(CHAR_LENGTH(name))"));
-        runFeed(1500);
+        runFeed(500);
         int stoppedId = getProgress("windows").entry().query().id();
         cluster.getProcess("coordinator").delayRequests(Namespace.DEFAULT.getPositionTopicPrefix(), 1500);
         isolateQuery("windows");

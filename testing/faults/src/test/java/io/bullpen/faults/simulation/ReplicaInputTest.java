@@ -28,7 +28,8 @@ class ReplicaInputTest extends ClockLeadFixture implements ClusterInternals {
 
     @Test
     void givesAJoiningReplicaTheStateOfSlicedKeys() {
-        execute("CREATE QUERY totals WITH ('partitioning' = 'time') AS SELECT name, COUNT(*) OVER (PARTITION BY name ORDER BY event_time ROWS 500 PRECEDING) AS total FROM events");
+        execute(
+                "CREATE QUERY totals WITH ('partitioning' = 'time') AS SELECT name, COUNT(*) OVER (PARTITION BY name ORDER BY event_time ROWS 500 PRECEDING) AS total FROM events");
         runKeys(6000);
         startReplicas();
         cluster.getProcess("d").kill();
@@ -69,7 +70,11 @@ class ReplicaInputTest extends ClockLeadFixture implements ClusterInternals {
         REPLICAS.forEach(worker -> cluster.startWorker(worker, 2));
         runKeys(8000);
         assertThat(getGeneration().listWorkerIds()).containsExactlyElementsOf(OWNERS);
-        assertThat(cluster.findLeader().orElseThrow().getStatus().countCurrentCopies(describeQuery("totals").progress().dataflow())).isEqualTo(2);
+        assertThat(cluster.findLeader()
+                        .orElseThrow()
+                        .getStatus()
+                        .countCurrentCopies(describeQuery("totals").progress().dataflow()))
+                .isEqualTo(2);
     }
 
     private void runKeys(int durationMillis) {

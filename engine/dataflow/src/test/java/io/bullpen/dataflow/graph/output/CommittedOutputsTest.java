@@ -19,6 +19,7 @@ class CommittedOutputsTest {
                 List.of(Position.atTime(10), Position.atTime(20)),
                 Map.of(1, List.of(0, 1, 1), 2, List.of(1, 1, 0), 3, List.of(1, 1, 1))));
 
-        assertThat(outputs.coversStep(queryId, /* partitionCount= */ 2, Position.atTime(endNanos))).isEqualTo(expected);
+        assertThat(outputs.coversStep(queryId, /* partitionCount= */ 2, Position.atTime(endNanos)))
+                .isEqualTo(expected);
     }
 }
