@@ -7,7 +7,8 @@ import java.util.Arrays;
 
 /**
  * Sorts rows stably by one signed word each. It distributes them to about as many buckets as there are rows, so evenly spread words
- * need one pass and a few insertions. It repeats that within each large bucket.
+ * need one pass and a few insertions. It repeats that within each large bucket. If the buckets exceed the cache, a first pass divides
+ * the rows into <em>groups</em> of adjacent buckets.
  *
  * <pre>
  * entry: | leading bits of the word's distance from the smallest one | row index |
@@ -17,13 +18,24 @@ final class WordSorter {
     private static final int MAX_INSERTION_ROWS = 24;
     private static final int MAX_BUCKET_BITS = 20;
 
+    /** The entries and the offsets of this many buckets fit the L2 cache. */
+    private static final int MAX_UNGROUPED_BUCKET_BITS = 15;
+
+    /** Those of one group fit the L1 cache. */
+    private static final int GROUP_BITS = 11;
+
     private long[] entries = {};
     private int[] offsets = {};
+    private long[] groupEntries = {};
 
     /** How a word's distance from {@code minWord} becomes its bucket, and the leading bits of its entry. */
     private record Digits(long minWord, int bucketShift, int droppedBits, int rowBits) {
         int getBucket(long word) {
             return (int) ((word - minWord) >>> bucketShift);
+        }
+
+        Digits toGroups() {
+            return new Digits(minWord, bucketShift + GROUP_BITS, droppedBits, rowBits);
         }
 
         long createEntry(long word, int row) {
@@ -32,7 +44,7 @@ final class WordSorter {
     }
 
     long getRetainedBytes() {
-        return (long) entries.length * Long.BYTES + (long) offsets.length * Integer.BYTES;
+        return ((long) entries.length + groupEntries.length) * Long.BYTES + (long) offsets.length * Integer.BYTES;
     }
 
     /** Sorts {@code [start, end)} of {@code rows}, which are indexes of {@code words}. */
@@ -55,8 +67,19 @@ final class WordSorter {
                 Math.max(0, rangeBits - bucketBits),
                 Math.max(0, rangeBits + rowBits - (Long.SIZE - 1)),
                 rowBits);
-        IntArrayList largeBuckets = assignOffsets(words, rows, start, end, digits, digits.getBucket(maxWord) + 1);
-        distributeRows(words, rows, start, end, digits);
+        IntArrayList largeBuckets = new IntArrayList();
+        int bucketCount = digits.getBucket(maxWord) + 1;
+        if (bucketCount <= 1 << MAX_UNGROUPED_BUCKET_BITS) {
+            distributeRows(words, rows, start, end, digits, bucketCount, largeBuckets);
+        } else {
+            int groupCount = Math.ceilDiv(bucketCount, 1 << GROUP_BITS);
+            distributeRows(words, rows, start, end, digits.toGroups(), groupCount, new IntArrayList());
+            int groupStart = start;
+            for (int groupEnd : Arrays.copyOf(offsets, groupCount)) {
+                distributeGroup(groupStart, groupEnd, digits, largeBuckets);
+                groupStart = groupEnd;
+            }
+        }
         if (digits.bucketShift == 0) {
             extractRows(rows, start, end, rowBits);
             return;
@@ -71,15 +94,48 @@ final class WordSorter {
         finishSmallBuckets(words, rows, first, end, digits);
     }
 
-    /** Fills {@code offsets}, and returns the start and the end of each bucket that is too large for insertions. */
-    private IntArrayList assignOffsets(long[] words, int[] rows, int start, int end, Digits digits, int bucketCount) {
-        offsets = IntArrays.grow(offsets, bucketCount, 0);
-        int[] counts = offsets;
-        Arrays.fill(counts, 0, bucketCount, 0);
+    /** Writes the entries in the order of their buckets, and leaves the end of each bucket in {@code offsets}. */
+    private void distributeRows(
+            long[] words, int[] rows, int start, int end, Digits digits, int bucketCount, IntArrayList largeBuckets) {
+        int[] counts = clearOffsets(bucketCount);
         for (int i = start; i < end; i++) {
             counts[digits.getBucket(words[rows[i]])]++;
         }
-        IntArrayList largeBuckets = new IntArrayList();
+        assignOffsets(start, bucketCount, largeBuckets);
+        long[] target = entries;
+        for (int i = start; i < end; i++) {
+            long word = words[rows[i]];
+            target[counts[digits.getBucket(word)]++] = digits.createEntry(word, rows[i]);
+        }
+    }
+
+    /** Orders the entries of one group by their buckets. */
+    private void distributeGroup(int start, int end, Digits digits, IntArrayList largeBuckets) {
+        int shift = digits.bucketShift - digits.droppedBits + digits.rowBits;
+        int mask = (1 << GROUP_BITS) - 1;
+        groupEntries = LongArrays.grow(groupEntries, end - start, 0);
+        long[] source = groupEntries;
+        long[] target = entries;
+        System.arraycopy(target, start, source, 0, end - start);
+        int[] counts = clearOffsets(mask + 1);
+        for (int i = 0; i < end - start; i++) {
+            counts[(int) (source[i] >>> shift) & mask]++;
+        }
+        assignOffsets(start, mask + 1, largeBuckets);
+        for (int i = 0; i < end - start; i++) {
+            target[counts[(int) (source[i] >>> shift) & mask]++] = source[i];
+        }
+    }
+
+    private int[] clearOffsets(int bucketCount) {
+        offsets = IntArrays.grow(offsets, bucketCount, 0);
+        Arrays.fill(offsets, 0, bucketCount, 0);
+        return offsets;
+    }
+
+    /** Turns the counts in {@code offsets} into starts, and adds the start and the end of each bucket that is too large for insertions. */
+    private void assignOffsets(int start, int bucketCount, IntArrayList largeBuckets) {
+        int[] counts = offsets;
         for (int bucket = 0, offset = start; bucket < bucketCount; bucket++) {
             int count = counts[bucket];
             counts[bucket] = offset;
@@ -88,16 +144,6 @@ final class WordSorter {
                 largeBuckets.add(offset + count);
             }
             offset += count;
-        }
-        return largeBuckets;
-    }
-
-    private void distributeRows(long[] words, int[] rows, int start, int end, Digits digits) {
-        int[] nextIndexes = offsets;
-        long[] target = entries;
-        for (int i = start; i < end; i++) {
-            long word = words[rows[i]];
-            target[nextIndexes[digits.getBucket(word)]++] = digits.createEntry(word, rows[i]);
         }
     }
 
