@@ -90,7 +90,7 @@ list_heap_options() {
     # The heap is touched at start-up, so that no step waits for page faults. -Xmx overrides its size. State is outside it.
     case $1 in
         worker)
-            echo -XX:+AlwaysPreTouch -XX:InitialRAMPercentage=20 -XX:MaxRAMPercentage=20 \
+            echo -XX:+AlwaysPreTouch -XX:InitialRAMPercentage=27 -XX:MaxRAMPercentage=27 \
                 "-XX:ErgoHeapSizeLimit=$(($(getconf _NPROCESSORS_ONLN) + 2))g"
             [[ ! -d /sys/kernel/mm/transparent_hugepage ]] || echo -XX:+UseTransparentHugePages
             ;;

@@ -11,8 +11,8 @@ public final class MemorySizes {
     private static final long MIN_HEAP_BYTES = 1536L << 20;
     private static final long MIN_THREAD_HEAP_BYTES = 128L << 20;
 
-    /** A shard of 300 dissimilar queries has about 250 MiB of buffers, caches and open panes. With less, it keeps rebuilding them. */
-    private static final long PREFERRED_THREAD_HEAP_BYTES = 512L << 20;
+    /** A shard of 300 queries with many keys has about 500 MiB of buffers, caches and open panes. Full collections are rare at twice that. */
+    private static final long PREFERRED_THREAD_HEAP_BYTES = 1L << 30;
 
     private static final int PREFERRED_HEAP_DIVISOR = 3;
 
