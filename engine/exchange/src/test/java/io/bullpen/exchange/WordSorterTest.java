@@ -15,6 +15,24 @@ class WordSorterTest {
         WordSorter sorter = new WordSorter();
         for (int round = 0; round < 3000; round++) {
             long[] words = createClusteredWords(random, 1 + random.nextInt(1 << random.nextInt(13)));
+            assertStableSort(sorter, words, random, round);
+        }
+    }
+
+    @Test
+    void sortsStablyWhenTheBucketsAreGrouped() {
+        Random random = new Random(2);
+        WordSorter sorter = new WordSorter();
+        for (int round = 0; round < 60; round++) {
+            int count = 70_000 + random.nextInt(70_000);
+            long[] words = round % 2 == 0
+                    ? createClusteredWords(random, count)
+                    : random.longs(count, -5, 1L << (15 + round * 47 / 60)).toArray();
+            assertStableSort(sorter, words, random, round);
+        }
+    }
+
+    private static void assertStableSort(WordSorter sorter, long[] words, Random random, int round) {
             int[] rows = IntArrays.shuffle(IntStream.range(0, words.length).toArray(), random);
             int start = random.nextInt(1 + words.length / 4);
             int end = words.length - random.nextInt(1 + words.length / 4);
@@ -24,7 +42,6 @@ class WordSorterTest {
             sorter.sortRows(words, rows, start, end);
 
             assertThat(rows).as("round %d", round).isEqualTo(expected);
-        }
     }
 
     /** Returns words near a few centers. Both the distances between the centers and those from them have any magnitude. */

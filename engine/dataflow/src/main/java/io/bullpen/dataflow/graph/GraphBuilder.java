@@ -19,6 +19,7 @@ import io.bullpen.plan.physical.PhysicalNode;
 import io.bullpen.plan.physical.PhysicalOperator;
 import io.bullpen.plan.physical.PhysicalPlan;
 import io.bullpen.plan.table.ReferenceRows;
+import io.bullpen.runtime.BatchLimit;
 import io.bullpen.runtime.BufferPool;
 import io.bullpen.runtime.Operator;
 import io.bullpen.runtime.expression.RowErrorListener;
@@ -36,9 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the operators of a plan, and assigns them to fragments and stages. All shards bind columns in plan order, so they agree on every exchange. */
 final class GraphBuilder {
-    /** The buffers of one batch may take this fraction of a thread's share of the memory. */
-    private static final int BATCH_DIVISOR = 4;
-
     /** The cached string results of all fragments may take this fraction of a thread's share. */
     private static final int STRING_DIVISOR = 8;
 
@@ -104,10 +102,9 @@ final class GraphBuilder {
         fragmentIds.forEach(id -> addFragment(id, fragmentIds.size()));
         plan.nodes().forEach(this::addGuardedNode);
         MemoryAccount.Reservation reservation = context.pages().getReservation();
-        long batchBytes = Math.min(reservation.getThreadShareBytes(), reservation.getMaxBytes()) / BATCH_DIVISOR;
-        fragmentsById
-                .values()
-                .forEach(fragment -> fragment.getPool().getBatchLimit().finishGraph(batchBytes / fragmentIds.size()));
+        BatchLimit.finishGraph(
+                fragmentsById.values().stream().map(fragment -> fragment.getPool().getBatchLimit()).toList(),
+                Math.min(reservation.getThreadShareBytes(), reservation.getMaxBytes()));
         if (previous != null) {
             previous.memory().releaseAll();
         }
