@@ -27,26 +27,29 @@ public final class StrategyReviser {
 
     /** Returns the choices of {@code context} after each switch among the queries {@code revisableIds} that pays, if any does. */
     public static Optional<PlanChoices> reviseStrategies(PlanningContext context, Set<Integer> revisableIds) {
-        Map<Routing, List<Integer>> queryIdsByRouting = new LinkedHashMap<>();
+        Map<Routing, List<StandingQuery>> queriesByRouting = new LinkedHashMap<>();
         for (StandingQuery query : context.running()) {
             if (revisableIds.contains(query.id())) {
                 findSwitchableRouting(query)
-                        .ifPresent(routing -> queryIdsByRouting
+                        .ifPresent(routing -> queriesByRouting
                                 .computeIfAbsent(routing, _ -> new ArrayList<>())
-                                .add(query.id()));
+                                .add(query));
             }
         }
-        if (queryIdsByRouting.isEmpty()) {
+        if (queriesByRouting.isEmpty()) {
             return Optional.empty();
         }
         PlanningContext reduced = context.withRunning(RepresentativeQueries.selectDistinct(context.running()));
         double bestNanos = reduced.estimateNanosPerEvent();
         PlanChoices best = context.choices();
-        for (List<Integer> queryIds : queryIdsByRouting.values()) {
+        for (List<StandingQuery> queries : queriesByRouting.values()) {
             for (Strategy strategy : List.of(Strategy.KEY, Strategy.TWO_PHASE)) {
+                if (queries.stream().map(best::applyTo).allMatch(query -> query.strategy() == strategy)) {
+                    continue;
+                }
                 SortedMap<Integer, Strategy> strategies = new TreeMap<>(best.strategies());
                 strategies.keySet().retainAll(revisableIds);
-                queryIds.forEach(id -> strategies.put(id, strategy));
+                queries.forEach(query -> strategies.put(query.id(), strategy));
                 PlanChoices choices = best.withStrategies(strategies);
                 double nanos = reduced.withChoices(choices).estimateNanosPerEvent();
                 if (nanos * MIN_GAIN < bestNanos) {

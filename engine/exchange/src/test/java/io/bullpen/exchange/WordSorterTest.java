@@ -33,15 +33,15 @@ class WordSorterTest {
     }
 
     private static void assertStableSort(WordSorter sorter, long[] words, Random random, int round) {
-            int[] rows = IntArrays.shuffle(IntStream.range(0, words.length).toArray(), random);
-            int start = random.nextInt(1 + words.length / 4);
-            int end = words.length - random.nextInt(1 + words.length / 4);
-            int[] expected = rows.clone();
-            IntArrays.mergeSort(expected, start, end, (left, right) -> Long.compare(words[left], words[right]));
+        int[] rows = IntArrays.shuffle(IntStream.range(0, words.length).toArray(), random);
+        int start = random.nextInt(1 + words.length / 4);
+        int end = words.length - random.nextInt(1 + words.length / 4);
+        int[] expected = rows.clone();
+        IntArrays.mergeSort(expected, start, end, (left, right) -> Long.compare(words[left], words[right]));
 
-            sorter.sortRows(words, rows, start, end);
+        sorter.sortRows(words, rows, start, end);
 
-            assertThat(rows).as("round %d", round).isEqualTo(expected);
+        assertThat(rows).as("round %d", round).isEqualTo(expected);
     }
 
     /** Returns words near a few centers. Both the distances between the centers and those from them have any magnitude. */

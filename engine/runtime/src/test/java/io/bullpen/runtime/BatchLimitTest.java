@@ -9,7 +9,11 @@ import org.junit.jupiter.api.Test;
 class BatchLimitTest {
     /** The fragments of mix 42864. */
     private final List<BatchLimit> limits = List.of(
-            createLimit(9, 9), createLimit(15, 564), createLimit(16, 1068), createLimit(16, 1804), createLimit(30, 4019));
+            createLimit(9, 9),
+            createLimit(15, 564),
+            createLimit(16, 1068),
+            createLimit(16, 1804),
+            createLimit(30, 4019));
 
     @Test
     void allowsWholeBatchesForThreeHundredQueriesWithTheDefaultHeap() {

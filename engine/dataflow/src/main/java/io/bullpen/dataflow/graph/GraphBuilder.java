@@ -103,7 +103,9 @@ final class GraphBuilder {
         plan.nodes().forEach(this::addGuardedNode);
         MemoryAccount.Reservation reservation = context.pages().getReservation();
         BatchLimit.finishGraph(
-                fragmentsById.values().stream().map(fragment -> fragment.getPool().getBatchLimit()).toList(),
+                fragmentsById.values().stream()
+                        .map(fragment -> fragment.getPool().getBatchLimit())
+                        .toList(),
                 Math.min(reservation.getThreadShareBytes(), reservation.getMaxBytes()));
         if (previous != null) {
             previous.memory().releaseAll();
