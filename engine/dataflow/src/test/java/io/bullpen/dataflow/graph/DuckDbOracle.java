@@ -55,6 +55,10 @@ final class DuckDbOracle implements AutoCloseable {
               CASE WHEN v IS NOT NULL AND k IS NOT NULL THEN {'key': create_sort_key(k, direction || ' NULLS LAST'), 'x': v} END;
             CREATE MACRO ema(alpha, l) AS CASE WHEN list_count(l) > 0 THEN
               list_reduce(list_filter(l, lambda x: x IS NOT NULL), lambda mean, x: alpha * x + (1 - alpha) * mean) END;
+            CREATE MACRO clamp_alpha(alpha) AS least(1, greatest(0, alpha));
+            CREATE MACRO smooth_pairs(l) AS CASE WHEN len(l) > 0 THEN list_reduce(l, lambda mean, pair:
+              {'x': clamp_alpha(pair.alpha) * pair.x + (1 - clamp_alpha(pair.alpha)) * mean.x, 'alpha': pair.alpha}).x END;
+            CREATE MACRO variable_ema(l) AS smooth_pairs(list_filter(l, lambda pair: pair.x IS NOT NULL AND pair.alpha IS NOT NULL));
             """;
 
     /** Reads a zone's clock every 50 ms around the data, and finds the instants at which it reaches or skips a bound. */

@@ -48,6 +48,7 @@ class RandomQueryTest {
         while (queriesByName.size() < QUERY_COUNT / 2) {
             queriesByName.put("query_" + queriesByName.size(), generator.generateConstructPair());
         }
+        queriesByName.put("approximations", generator.generateApproximations());
         compareWithDuckDb(seed, generator, queriesByName);
     }
 

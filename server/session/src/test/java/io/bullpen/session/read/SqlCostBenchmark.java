@@ -1,5 +1,17 @@
 package io.bullpen.session.read;
 
+import java.util.stream.LongStream;
+import java.util.Objects;
+import java.util.zip.ZipOutputStream;
+import java.util.zip.ZipEntry;
+import java.io.InputStream;
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import io.bullpen.plan.table.ReferenceWriter;
+import java.util.NavigableMap;
+import io.bullpen.usercode.JavaRoutine;
+import io.bullpen.usercode.JavaCode;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
@@ -59,16 +71,64 @@ public final class SqlCostBenchmark {
             "APPROX_PERCENTILE(trade_id, 0.9)",
             "SUM(quantity) FILTER (WHERE side = 'S0')");
 
+    /** As a feed of 5,000 changes a second from a topic does. */
+    private static final int CHANGES_PER_BATCH = 2_000;
+
+    private static final ReferenceTable ITEMS = new ReferenceTable(
+            "items",
+            List.of(
+                    new Column("item_id", SqlType.BIGINT, false),
+                    new Column("group_id", SqlType.BIGINT, false),
+                    new Column("level", SqlType.ofDecimal(18, 4), false)),
+            List.of(0));
+    private static final ReferenceTable CHANGING_ITEMS = new ReferenceTable("changing_items", ITEMS.columns(), List.of(0));
+
     private final List<Table> tables;
-    private final Map<String, ReferenceRows> referenceRows = Map.of("symbols", createSymbols());
+    private final Map<String, Definition> functions = defineFunctions();
     private final Trades trades;
 
     /** {@code template} is a query with a placeholder for each of {@code sizes}: a short one, and usually a long one. */
     private record Construct(String name, String template, List<String> sizes) {}
 
+    /** The methods of the Java functions. */
+    public static final class Methods {
+        private Methods() {}
+
+        public static double computeHalf(double value) {
+            return value / 2;
+        }
+
+        public static double updatePeak(double[] state, double value, double floor) {
+            state[0] = Math.max(state[0], Math.max(value, floor));
+            return state[0];
+        }
+    }
+
+    /** The versions of a table by their first times. */
+    private record Versions(NavigableMap<Long, ReferenceVersion> byTime) implements ReferenceRows {
+        @Override
+        public ReferenceVersion getVersion(long timeNanos) {
+            return byTime.floorEntry(timeNanos).getValue();
+        }
+
+        @Override
+        public long findLastChangeNanos(long timeNanos) {
+            return byTime.floorKey(timeNanos);
+        }
+
+        void changeRows(long timeNanos, SplittableRandom random) {
+            ReferenceVersion last = byTime.lastEntry().getValue();
+            ReferenceWriter writer = last.openWriter();
+            random.longs(CHANGES_PER_BATCH, 0, last.getRowCount()).forEach(id -> writer.upsertRow(createItem(id)));
+            byTime.put(timeNanos, writer.finishVersion());
+        }
+    }
+
     private SqlCostBenchmark() throws IOException {
-        tables = SqlScript.splitStatements(Files.readString(Path.of("workloads/schema.sql"))).stream()
-                .map(text -> ((Statement.CreateTable) StatementParser.parseStatement(text)).table())
+        tables = Stream.concat(
+                        SqlScript.splitStatements(Files.readString(Path.of("workloads/schema.sql"))).stream()
+                                .map(text -> ((Statement.CreateTable) StatementParser.parseStatement(text)).table()),
+                        Stream.of(ITEMS, CHANGING_ITEMS))
                 .toList();
         trades = new Trades((StreamTable) tables.getFirst());
     }
@@ -95,14 +155,30 @@ public final class SqlCostBenchmark {
                         "ROUND(LN(price), 2)",
                         "ERF(price / 100)",
                         "(quantity >> 2) & 7",
-                        "EXTRACT(MONTH FROM trade_time)")
+                        "EXTRACT(MONTH FROM trade_time)",
+                        "trade_time::DATE - DATE '1969-01-01'",
+                        "trade_time::TIME BETWEEN '00:00:05' AND '00:02'",
+                        "newton(newton(newton(newton(1, price), price), price), price)",
+                        "java_half(price)")
                 .forEach(item -> constructs.add(
                         new Construct(item.formatted(), "SELECT " + item + " FROM trades", List.of(""))));
         constructs.add(
                 new Construct("LEFT JOIN", "SELECT sector FROM trades LEFT JOIN symbols USING (symbol)", List.of("")));
         constructs.add(new Construct(
                 "IN", "SELECT quantity IN (%s) FROM trades", List.of(listEvenNumbers(10), listEvenNumbers(5000))));
+        for (String table : List.of(ITEMS.name(), CHANGING_ITEMS.name())) {
+            addTableSearches(table, constructs);
+        }
         constructs.add(createOver("EMA", "EMA(price, 0.1)", "", ""));
+        constructs.add(createOver("EMA with a variable alpha", "EMA(price, quantity / 1024E0)", "", ""));
+        constructs.add(createOver("Java aggregate", "java_peak(price, 0)", "", ""));
+        constructs.add(createOver(
+                "ROWS that end earlier", "AVG(price)", "ROWS BETWEEN %1$s0 PRECEDING AND %1$s PRECEDING", "1", "1000"));
+        String length = "INTERVAL '%1$s' SECOND ";
+        constructs.add(createOver(
+                "RANGE that ends earlier", "AVG(price)", "RANGE BETWEEN 2 * " + length + "PRECEDING AND " + length + "PRECEDING", "0.1", "5"));
+        constructs.add(createOver(
+                "RANGE that ends later", "AVG(price)", "RANGE BETWEEN CURRENT ROW AND " + length + "FOLLOWING", "0.1", "5"));
         constructs.add(createOver("UNBOUNDED: AVG(price)", "AVG(price)", "ROWS UNBOUNDED PRECEDING", ""));
         constructs.add(createOver("LAG", "LAG(price, %s)", "", "10", "10000"));
         AGGREGATES.forEach(
@@ -129,12 +205,18 @@ public final class SqlCostBenchmark {
                 "SELECT SUM(x) OVER (PARTITION BY window_end) FROM (" + sums + ")",
                 "NTILE within a window",
                 "SELECT NTILE(4) OVER (PARTITION BY window_end ORDER BY x) FROM (" + sums + ")",
+                "PERCENT_RANK within a window",
+                "SELECT PERCENT_RANK() OVER (PARTITION BY window_end ORDER BY x) FROM (" + sums + ")",
                 "FULL JOIN of windows",
                 "WITH s AS (" + sums + ") SELECT l.x, r.x FROM s l FULL JOIN s r USING (window_end, x)",
                 "ROLLUP",
                 sums.replaceFirst("GROUP BY symbol", "GROUP BY ROLLUP (symbol, venue)")));
         templatesByName.forEach((name, template) -> constructs.add(new Construct(name, template, List.of("2", "100"))));
         AGGREGATES.forEach(call -> constructs.add(createChanges("EMIT CHANGES: " + call, call, "trades", "")));
+        constructs.add(new Construct(
+                "EMIT CHANGES without keys",
+                "SELECT SUM(quantity) FROM trades WHERE side = 'S0' EMIT CHANGES EVERY INTERVAL '1' SECOND",
+                List.of("")));
         // Each row revises the one that is this many rows older, and a symbol has a hundredth of the selected rows.
         String latest = "LATEST((SELECT *, trade_id %% %s AS id FROM trades), DESCRIPTOR(id))";
         AGGREGATES.forEach(call -> constructs.add(createChanges("LATEST: " + call, call, latest, "10000", "1000000")));
@@ -145,6 +227,28 @@ public final class SqlCostBenchmark {
                 "1",
                 "100"));
         return constructs;
+    }
+
+    /** The size is the number of rows of {@code table}, and the number of matches does not depend on it. */
+    private static void addTableSearches(String table, List<Construct> constructs) {
+        // The product scatters the keys.
+        String id = "trade_id * 7919 %% %1$s";
+        Map<String, String> templatesByName = new TreeMap<>(Map.of(
+                "primary key",
+                "SELECT level FROM trades JOIN $table ON item_id = " + id,
+                "10 matches",
+                "SELECT level FROM trades JOIN $table ON group_id = " + id + " / 10",
+                "range with 1 match",
+                "SELECT item_id FROM trades JOIN $table ON level >= " + id + " AND level < " + id + " + 1",
+                "EXISTS",
+                "SELECT price FROM trades WHERE EXISTS (SELECT 1 FROM $table WHERE group_id = " + id + ")",
+                "IN (SELECT)",
+                "SELECT price FROM trades WHERE " + id + " IN (SELECT group_id FROM $table)",
+                "10 matches after LATEST",
+                "SELECT symbol, SUM(level) FROM LATEST((SELECT *, " + id + " / 10 AS id FROM trades), DESCRIPTOR(id))"
+                        + " JOIN $table ON group_id = id GROUP BY symbol EMIT CHANGES EVERY INTERVAL '1' SECOND"));
+        templatesByName.forEach((name, template) -> constructs.add(
+                new Construct(table + ": " + name, template.replace("$table", table), List.of("10000", "1000000"))));
     }
 
     private static Construct createChanges(String name, String call, String source, String... sizes) {
@@ -186,25 +290,65 @@ public final class SqlCostBenchmark {
                         .toList());
     }
 
+    private static List<Object> createItem(long id) {
+        return List.of(id, id / 10, BigDecimal.valueOf(id * 10_000, 4));
+    }
+
+    private static Map<String, Definition> defineFunctions() throws IOException {
+        String name = Methods.class.getName().replace('.', '/') + ".class";
+        var bytes = new ByteArrayOutputStream();
+        try (var jar = new ZipOutputStream(bytes);
+                InputStream input = Objects.requireNonNull(Methods.class.getResourceAsStream("/" + name))) {
+            jar.putNextEntry(new ZipEntry(name));
+            input.transferTo(jar);
+        }
+        String jarHash = JavaCode.addJar(bytes.toByteArray());
+        List<Column> parameters = List.of(new Column("x", SqlType.DOUBLE, true), new Column("y", SqlType.DOUBLE, true));
+        return Stream.of(
+                        new Definition.SqlFunction("newton", "", "(x + y / x) / 2", parameters, SqlType.DOUBLE, null),
+                        defineJavaFunction("java_half", jarHash, "computeHalf", parameters.subList(0, 1), 0),
+                        defineJavaFunction("java_peak", jarHash, "updatePeak", parameters, 1))
+                .collect(Collectors.toMap(Definition::name, definition -> definition));
+    }
+
+    private static Definition defineJavaFunction(
+            String name, String jarHash, String method, List<Column> parameters, int stateLength) {
+        List<SqlType> types = parameters.stream().map(Column::type).toList();
+        var routine = new JavaRoutine(name, jarHash, Methods.class.getName() + "." + method, types, SqlType.DOUBLE, stateLength);
+        var _ = JavaCode.addRoutine(routine);
+        return new Definition.SqlFunction(name, "", "", parameters, SqlType.DOUBLE, routine);
+    }
+
     private void printCosts(Construct construct) {
         StringJoiner row = new StringJoiner(" | ", "| ", " |").add("`" + construct.name() + "`");
         for (String size : construct.sizes()) {
             LogicalPlan plan = QueryTranslator.translateQuery(
-                    SqlText.of(construct.template().formatted(size)), tables);
+                    SqlText.of(construct.template().formatted(size)), tables, functions);
+            int itemCount = construct.template().contains(ITEMS.name()) ? Integer.parseInt(size) : 0;
             // The large input runs first, and warms up the code for the small one.
-            long largeNanos = measureRowNanos(plan, LARGE_BATCH_COUNT);
-            row.add(Long.toString(measureRowNanos(plan, SMALL_BATCH_COUNT))).add(Long.toString(largeNanos));
+            long largeNanos = measureRowNanos(plan, itemCount, LARGE_BATCH_COUNT);
+            row.add(Long.toString(measureRowNanos(plan, itemCount, SMALL_BATCH_COUNT))).add(Long.toString(largeNanos));
         }
         System.out.println(row);
     }
 
-    private long measureRowNanos(LogicalPlan plan, int batchCount) {
+    private long measureRowNanos(LogicalPlan plan, int itemCount, int batchCount) {
         long bestNanos = Long.MAX_VALUE;
         for (int run = 0; run < RUN_COUNT; run++) {
-            LocalDataflow dataflow = new LocalDataflow(plan, Long.MIN_VALUE, referenceRows);
+            var items = new Versions(new TreeMap<>(Map.of(
+                    Long.MIN_VALUE,
+                    ReferenceVersion.of(ITEMS, LongStream.range(0, itemCount).mapToObj(SqlCostBenchmark::createItem).toList()))));
+            LocalDataflow dataflow = new LocalDataflow(
+                    plan, Long.MIN_VALUE, Map.of("symbols", createSymbols(), ITEMS.name(), items, CHANGING_ITEMS.name(), items));
+            boolean changesItems = plan.listReferenceTables().contains(CHANGING_ITEMS.name());
+            var random = new SplittableRandom(1);
             long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             for (int batch = 0; batch < batchCount; batch++) {
-                if (dataflow.runStep(trades.prepareBatch(batch), List.of(trades)).stream()
+                Step step = trades.prepareBatch(batch);
+                if (changesItems) {
+                    items.changeRows(step.start().timeNanos(), random);
+                }
+                if (dataflow.runStep(step, List.of(trades)).stream()
                         .anyMatch(chunk -> chunk.output() == StandingQuery.ERROR_OUTPUT)) {
                     throw new IllegalStateException("an evaluation error removed rows of " + plan);
                 }

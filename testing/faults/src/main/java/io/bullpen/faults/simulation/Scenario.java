@@ -152,7 +152,7 @@ public final class Scenario {
         feeds = topics.stream()
                 .map(topic -> new SimulatedFeed(simulator, cluster.getLog(), topic))
                 .toList();
-        client = new SimulatedClient(simulator, cluster, topics, Math.abs(seed) % 300 >= 200);
+        client = new SimulatedClient(simulator, cluster, topics, SimulatedClient.QueryMix.ofSeed(seed));
         topicFaults = new ResultTopicFaults(simulator, cluster, client);
         droppedQueries = new DroppedQueryVerifier(topicFaults::omitUnrecordedLosses);
         standbyFaults = new StandbyFaults(simulator, cluster, client);

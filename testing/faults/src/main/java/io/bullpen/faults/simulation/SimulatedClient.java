@@ -103,6 +103,33 @@ final class SimulatedClient {
                     .map(seconds -> query + " EMIT CHANGES EVERY INTERVAL '" + seconds + "' SECOND"))
             .toList();
 
+    private static final String FRAME_BY_NAME = "OVER (PARTITION BY name ORDER BY event_time ";
+
+    /** These are rewritten to joins and unions, or have the type TIME. */
+    private static final List<String> ANALYTIC_QUERIES = List.of(
+            "SELECT name, event_time, SUM(amount) " + FRAME_BY_NAME
+                    + "RANGE BETWEEN CURRENT ROW AND INTERVAL '1.5' SECOND FOLLOWING) AS v FROM events",
+            "SELECT name, event_time, LAST_VALUE(10 / amount) " + FRAME_BY_NAME
+                    + "RANGE BETWEEN INTERVAL '1' SECOND PRECEDING AND INTERVAL '0.4' SECOND FOLLOWING) AS v FROM events",
+            "SELECT name, event_time, MAX(amount) " + FRAME_BY_NAME
+                    + "RANGE BETWEEN INTERVAL '3' SECOND PRECEDING AND INTERVAL '0.7' SECOND PRECEDING) AS v FROM events",
+            "SELECT name, window_end, SUM(amount) AS s FROM TUMBLE((SELECT name, event_time, COUNT(amount) " + FRAME_BY_NAME
+                    + "RANGE BETWEEN UNBOUNDED PRECEDING AND INTERVAL '0.5' SECOND FOLLOWING) AS amount FROM events),"
+                    + " DESCRIPTOR(event_time), INTERVAL '1' SECOND) GROUP BY name, window_start, window_end",
+            "SELECT name, AVG(amount) " + FRAME_BY_NAME + "ROWS BETWEEN 5 PRECEDING AND 2 PRECEDING) AS v, EMA(amount, amount / 9e0) "
+                    + FRAME_BY_NAME + ") AS e FROM events",
+            "SELECT name, window_end, SUM(s) OVER (PARTITION BY window_end) AS total, NTILE(3) OVER (PARTITION BY window_end ORDER BY s) AS n FROM "
+                    + SUMS,
+            "SELECT window_end, l.name, r.name AS other FROM " + SUMS + " l FULL JOIN (SELECT name, window_end, s + 1 AS s FROM " + SUMS
+                    + ") r USING (window_end, s)",
+            "SELECT name, window_end, APPROX_COUNT_DISTINCT(amount) AS c, APPROX_PERCENTILE(amount, 0.5) AS p FROM " + HOP
+                    + " GROUP BY window_start, window_end, ROLLUP (name)",
+            "SELECT e.name, n.name AS other, event_time FROM events e JOIN names n ON category = 'c' || CAST(amount % 3 AS VARCHAR) AND n.name > e.name",
+            "SELECT name, event_time FROM events e WHERE EXISTS (SELECT 1 FROM names WHERE category = 'c' || CAST(e.amount AS VARCHAR))",
+            "SELECT name, event_time::TIME(2) AS t, MIN(event_time::TIME) " + FRAME_BY_NAME + "ROWS 3 PRECEDING) AS v FROM events",
+            "SELECT event_time::TIME(0) AS t, SUM(amount) AS s FROM events GROUP BY event_time::TIME(0) EMIT CHANGES EVERY INTERVAL '0.3' SECOND",
+            "SELECT COUNT(*) AS c, SUM(amount) AS s FROM events WHERE amount = 9 AND name = 'k3' EMIT CHANGES EVERY INTERVAL '0.3' SECOND");
+
     /** Each can stand for the table {@code events} in a query. {@code $1}, {@code $2} and {@code $3} are streams. */
     private static final List<String> COMBINATIONS = List.of(
             "SELECT * FROM $1 UNION ALL SELECT * FROM $2",
@@ -113,10 +140,22 @@ final class SimulatedClient {
     private static final String INTERVAL_JOIN =
             "SELECT l.name, l.amount, r.event_time FROM $1 l INNER JOIN $2 r ON l.name = r.name AND l.amount = r.amount AND r.event_time BETWEEN l.event_time - INTERVAL '1' SECOND AND l.event_time + INTERVAL '2' SECOND";
 
+    /** The kind of two thirds of the queries. */
+    enum QueryMix {
+        BASIC,
+        CHANGING,
+        ANALYTIC;
+
+        static QueryMix ofSeed(long seed) {
+            long remainder = Math.abs(seed) % 300;
+            return remainder < 200 ? BASIC : remainder < 250 ? CHANGING : ANALYTIC;
+        }
+    }
+
     private final Simulator simulator;
     private final SimulatedCluster cluster;
     private final List<String> streams;
-    private final boolean drawsChanges;
+    private final QueryMix mix;
     private final RandomGenerator random;
     private final Map<String, String> droppableQueries = new LinkedHashMap<>();
     private final Set<String> droppedQueries = new TreeSet<>();
@@ -133,12 +172,11 @@ final class SimulatedClient {
     private Map<String, String> expectedOptions = Map.of();
 
     SimulatedClient(Simulator simulator, SimulatedCluster cluster, List<String> streams) {
-        this(simulator, cluster, streams, /* drawsChanges= */ false);
+        this(simulator, cluster, streams, QueryMix.BASIC);
     }
 
-    /** If {@code drawsChanges}, two thirds of the queries have changing results. */
-    SimulatedClient(Simulator simulator, SimulatedCluster cluster, List<String> streams, boolean drawsChanges) {
-        this.drawsChanges = drawsChanges;
+    SimulatedClient(Simulator simulator, SimulatedCluster cluster, List<String> streams, QueryMix mix) {
+        this.mix = mix;
         this.simulator = simulator;
         this.cluster = cluster;
         this.streams = streams;
@@ -400,7 +438,7 @@ final class SimulatedClient {
 
     /** Returns a query on some of the {@code candidates}. */
     private String drawQuery(List<String> candidates) {
-        List<String> queries = drawsChanges && random.nextInt(3) > 0 ? CHANGING_QUERIES : QUERIES;
+        List<String> queries = mix == QueryMix.BASIC || random.nextInt(3) == 0 ? QUERIES : mix == QueryMix.CHANGING ? CHANGING_QUERIES : ANALYTIC_QUERIES;
         String query = queries.get(random.nextInt(queries.size()));
         if (streams.size() == 1) {
             return query;

@@ -33,6 +33,17 @@ class ScenarioTest {
     }
 
     @Test
+    void keepsEveryPromiseWithAnalyticQueries() {
+        Scenario.Summary total = LongStream.concat(LongStream.range(-255, -250), LongStream.range(250, 265))
+                .parallel()
+                .mapToObj(seed -> Scenario.runSeed(seed, spillDirectory))
+                .reduce(Scenario.Summary::add)
+                .orElseThrow();
+
+        assertThat(total.rowCount()).isGreaterThan(3_000);
+    }
+
+    @Test
     void keepsEveryPromiseWhileShardsMove() {
         Scenario.Summary total = LongStream.range(0, 20)
                 .parallel()
