@@ -48,7 +48,7 @@ public final class StoredInput {
         return parseTable("trades", options);
     }
 
-    private static StreamTable parseTable(String name, String options) {
+    public static StreamTable parseTable(String name, String options) {
         String sql = """
                 CREATE TABLE %1$s (symbol VARCHAR, price DECIMAL(9, 0) NOT NULL, ts TIMESTAMP(3),
                   WATERMARK FOR ts AS ts - INTERVAL '0.2' SECOND) WITH ('connector' = 'kafka', 'topic' = '%1$s', %2$s)
@@ -139,10 +139,14 @@ public final class StoredInput {
     }
 
     public void appendRecord(String topic, int partition, String key, String value) {
+        appendBytes(topic, partition, key, encodeText(value));
+    }
+
+    public void appendBytes(String topic, int partition, String key, byte[] value) {
         List<CommittedRecord> records = topics.computeIfAbsent(
                         topic, _ -> List.of(new ArrayList<>(), new ArrayList<>()))
                 .get(partition);
-        records.add(new CommittedRecord(records.size(), APPEND_MILLIS, encodeText(key), encodeText(value), Map.of()));
+        records.add(new CommittedRecord(records.size(), APPEND_MILLIS, encodeText(key), value, Map.of()));
     }
 
     /** Appends the records of the example in docs/manual/2-time.md, whose table watermark is 1 s. */

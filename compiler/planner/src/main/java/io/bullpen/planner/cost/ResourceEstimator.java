@@ -154,7 +154,9 @@ public final class ResourceEstimator {
     /** Returns the groups of a changing result that {@code node} holds. */
     private double countLiveGroups(PhysicalNode node, @Nullable GroupExpiry expiry) {
         RowEstimate output = rows.getOutput(node);
-        return rows.countGroups(output, Objects.requireNonNull(output.groups()).keys(), getLifetimeNanos(expiry));
+        RowEstimate.Groups groups = output.groups();
+        // A result without keys can follow a union, which has no groups.
+        return groups == null ? 1 : rows.countGroups(output, groups.keys(), getLifetimeNanos(expiry));
     }
 
     private long getLifetimeNanos(@Nullable GroupExpiry expiry) {

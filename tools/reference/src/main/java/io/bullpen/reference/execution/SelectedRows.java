@@ -56,8 +56,8 @@ final class SelectedRows {
 
     /** A row, with its results at the last snapshot. It can be revised until {@code lastNanos}. */
     private static final class Selection {
-        final EventRow row;
-        final long number;
+        EventRow row;
+        long number;
         final long lastNanos;
         boolean replaced;
         /** Is true while {@link #changed} contains it. */
@@ -123,6 +123,13 @@ final class SelectedRows {
         }
         if (error != null) {
             output.removeRow(row, error);
+            return;
+        }
+        Selection pending = node.time() == null ? lastByKey.get(row.key()) : null;
+        if (pending != null && pending.number >= firstNewNumber && arrival.isNeeded()) {
+            // No snapshot has selected it.
+            pending.row = row;
+            pending.number = rowCount++;
             return;
         }
         var selection = new Selection(row, rowCount++, lastNanos);

@@ -14,4 +14,7 @@ public interface SourceSelector {
     default boolean mayNeedRow(long timeNanos, long[] columnHashes, Supplier<EventRow> decoder) {
         return true;
     }
+
+    /** Follows a call of {@link #mayNeedRow} that returned false, if the row was neither late nor rejected. */
+    default void onSkippedRow(long timeNanos, long[] columnHashes) {}
 }

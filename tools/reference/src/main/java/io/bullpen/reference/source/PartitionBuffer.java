@@ -108,6 +108,7 @@ final class PartitionBuffer {
             if (skipsRecords
                     && !history.isLegacyRecord(partition, records.getOffset())
                     && trySkipRecord(records, scanner, decoder)) {
+                selector.onSkippedRow(scanner.getTimeNanos(), scanner.getColumnHashes());
                 continue;
             }
             switch (classifier.classifyRecord(CommittedRecord.copyOf(records))) {

@@ -1,5 +1,7 @@
 package io.bullpen.reference.verification;
 
+import io.bullpen.plan.logical.TableJoinNode;
+import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.reference.encoding.RowFormats;
 import io.bullpen.reference.execution.EventRow;
@@ -56,7 +58,16 @@ final class KeySampler {
                 .orElse(null);
     }
 
+    /** Returns null for all keys. The reference has to join every row of LATEST to find its keys, so a sample of them would save little. */
+    @Nullable
     KeySample drawSample(QueryVersions query) {
+        if (ChangesNode.findIn(query.getNewest().query().plan())
+                .filter(changes -> changes.listRevisedNodes().stream().anyMatch(TableJoinNode.class::isInstance))
+                .flatMap(ChangesNode::findLatest)
+                .filter(latest -> latest.time() == null)
+                .isPresent()) {
+            return null;
+        }
         return new KeySample(sample, computeKeyShares(query.getNewest().query().plan()), recordCount, hotKey);
     }
 

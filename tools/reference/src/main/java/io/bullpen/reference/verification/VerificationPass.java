@@ -1,5 +1,8 @@
 package io.bullpen.reference.verification;
 
+import io.bullpen.reference.encoding.AvroScanner;
+import io.bullpen.reference.execution.LastRowSelection;
+import io.bullpen.reference.execution.SourceSelector;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.environment.log.OffsetRange;
@@ -97,13 +100,33 @@ final class VerificationPass {
         scan = new MergedScan(
                 context.store(),
                 sources,
-                table -> InputSelection.createSelector(table.name(), referenceQueries, catalog.references()),
+                table -> createSelector(table, sources, referenceQueries),
                 parallelism);
         FeedFollower follower = context.follower();
         if (follower != null) {
             scan.setExtender(source -> follower.extendSource(context, source));
         }
         retainQueries(queries.size());
+    }
+
+    /** A sample of an ended feed may read it twice, if that spares the decoding of most rows. */
+    private SourceSelector createSelector(StreamTable table, List<SourceSnapshot> sources, List<ReferenceQuery> referenceQueries) {
+        SourceSelector selector = InputSelection.createSelector(table.name(), referenceQueries, context.catalog().references());
+        LastRowSelection lastRows = LastRowSelection.tryCreate(referenceQueries);
+        if (!selector.equals(SourceSelector.ALL_ROWS)
+                || lastRows == null
+                || sources.size() > 1
+                || !context.options().samplesKeys()
+                || context.follower() != null
+                || !AvroScanner.canScan(table)) {
+            return selector;
+        }
+        try (var firstScan = new MergedScan(context.store(), sources, _ -> lastRows.getRecorder(), parallelism)) {
+            while (firstScan.readBatch() != null) {
+                // The recorder sees each row.
+            }
+        }
+        return lastRows;
     }
 
     static @Nullable TopicComparison createErrorComparison(VerificationContext context) {
