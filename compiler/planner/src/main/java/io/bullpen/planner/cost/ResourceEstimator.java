@@ -14,7 +14,6 @@ import io.bullpen.plan.physical.RunningGroups;
 import io.bullpen.plan.physical.TopRows;
 import io.bullpen.plan.table.StreamTable;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -114,10 +114,11 @@ public final class QueryNormalizer {
     /** Returns a normalizer to which {@code node} and its inputs have been added. */
     private static QueryNormalizer normalizeNode(
             StandingQuery query, LogicalNode node, ColumnPruner pruner, LaterFilters laterFilters) {
-        QueryNormalizer normalizer =
-                node.getInputs().size() == 1 && !(node instanceof TableJoinNode) && !mayLackFirstSnapshot(node)
-                        ? normalizeNode(query, node.getInputs().getFirst(), pruner, laterFilters.prependNode(node))
-                        : new QueryNormalizer(query, node.findStream(), pruner);
+        QueryNormalizer normalizer = node.getInputs().size() == 1
+                        && !(node instanceof TableJoinNode)
+                        && !(node instanceof ChangesNode changes && changes.mayLackFirstSnapshot())
+                ? normalizeNode(query, node.getInputs().getFirst(), pruner, laterFilters.prependNode(node))
+                : new QueryNormalizer(query, node.findStream(), pruner);
         normalizer.addNode(node, query.usesFormat4Rules() ? laterFilters : LaterFilters.NONE);
         return normalizer;
     }
@@ -142,7 +143,7 @@ public final class QueryNormalizer {
             case WindowTopNNode topN -> addTopN(topN);
             case RowTopNNode topN -> addRowTopN(topN);
             case LatestNode latest -> addLatest(latest);
-            case ChangesNode changes when mayLackFirstSnapshot(changes) -> addChangesFromFirstRow(changes);
+            case ChangesNode changes when changes.mayLackFirstSnapshot() -> addChangesFromFirstRow(changes);
             case ChangesNode changes -> {
                 ChangedGroups groups = addRunningGroups(changes);
                 addResultChanges(changes, groups.rows(), groups.expiry(), null);
@@ -492,14 +493,6 @@ public final class QueryNormalizer {
                 .toList();
         resultKeys = List.of();
         scope = inputName;
-    }
-
-    /** Returns true if {@code node} is a changing result without keys whose aggregates may not get the query's first row. */
-    private static boolean mayLackFirstSnapshot(LogicalNode node) {
-        return node instanceof ChangesNode changes
-                && changes.keys().isEmpty()
-                && !(changes.input() instanceof ScanNode
-                        && listArguments(changes.calls()).stream().noneMatch(Expressions::canFail));
     }
 
     /** Unites the aggregates with provisional ones over no rows, which each stream has at every snapshot after a row of its own. */

@@ -78,6 +78,15 @@ public record ChangesNode(
                 deleted);
     }
 
+    /** Returns true if it has no keys, and its aggregates may not get the query's first row. It then also reads each stream by itself. */
+    public boolean mayLackFirstSnapshot() {
+        return keys.isEmpty()
+                && !(input instanceof ScanNode
+                        && calls.stream()
+                                .flatMap(call -> call.listArguments().stream())
+                                .noneMatch(Expressions::canFail));
+    }
+
     /** Returns a node with the same snapshots that only counts the rows of {@code stream}. */
     public ChangesNode countRowsOf(StreamTable stream) {
         var count = new AggregateCall("$row_count", AggregateFunction.COUNT, null, SqlType.BIGINT);
@@ -142,6 +151,7 @@ public record ChangesNode(
     /** A change of a joined table has results without any row, like a further input. */
     @Override
     public TimeRequirements getTimeRequirements() {
-        return new TimeRequirements(List.of(), List.of(), !listRevisingTables().isEmpty(), intervalNanos);
+        return new TimeRequirements(
+                List.of(), List.of(), !listRevisingTables().isEmpty() || mayLackFirstSnapshot(), intervalNanos);
     }
 }

@@ -1,17 +1,5 @@
 package io.bullpen.session.read;
 
-import java.util.stream.LongStream;
-import java.util.Objects;
-import java.util.zip.ZipOutputStream;
-import java.util.zip.ZipEntry;
-import java.io.InputStream;
-import java.io.ByteArrayOutputStream;
-import java.math.BigDecimal;
-import io.bullpen.plan.table.ReferenceWriter;
-import java.util.NavigableMap;
-import io.bullpen.usercode.JavaRoutine;
-import io.bullpen.usercode.JavaCode;
-import io.bullpen.plan.table.Definition;
 import io.bullpen.data.Column;
 import io.bullpen.data.Position;
 import io.bullpen.data.SqlType;
@@ -20,9 +8,11 @@ import io.bullpen.dataflow.graph.TaskGraph;
 import io.bullpen.dataflow.source.RowChunk;
 import io.bullpen.plan.logical.LogicalPlan;
 import io.bullpen.plan.physical.StandingQuery;
+import io.bullpen.plan.table.Definition;
 import io.bullpen.plan.table.ReferenceRows;
 import io.bullpen.plan.table.ReferenceTable;
 import io.bullpen.plan.table.ReferenceVersion;
+import io.bullpen.plan.table.ReferenceWriter;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.plan.table.Table;
 import io.bullpen.runtime.Step;
@@ -31,19 +21,29 @@ import io.bullpen.sql.SqlText;
 import io.bullpen.sql.Statement;
 import io.bullpen.sql.StatementParser;
 import io.bullpen.sql.binder.QueryTranslator;
+import io.bullpen.usercode.JavaCode;
+import io.bullpen.usercode.JavaRoutine;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 
 /**
  * Prints the thread CPU time per input row of each SQL construct, through the planner and the operators of one task.
@@ -81,7 +81,8 @@ public final class SqlCostBenchmark {
                     new Column("group_id", SqlType.BIGINT, false),
                     new Column("level", SqlType.ofDecimal(18, 4), false)),
             List.of(0));
-    private static final ReferenceTable CHANGING_ITEMS = new ReferenceTable("changing_items", ITEMS.columns(), List.of(0));
+    private static final ReferenceTable CHANGING_ITEMS =
+            new ReferenceTable("changing_items", ITEMS.columns(), List.of(0));
 
     private final List<Table> tables;
     private final Map<String, Definition> functions = defineFunctions();
@@ -176,9 +177,17 @@ public final class SqlCostBenchmark {
                 "ROWS that end earlier", "AVG(price)", "ROWS BETWEEN %1$s0 PRECEDING AND %1$s PRECEDING", "1", "1000"));
         String length = "INTERVAL '%1$s' SECOND ";
         constructs.add(createOver(
-                "RANGE that ends earlier", "AVG(price)", "RANGE BETWEEN 2 * " + length + "PRECEDING AND " + length + "PRECEDING", "0.1", "5"));
+                "RANGE that ends earlier",
+                "AVG(price)",
+                "RANGE BETWEEN 2 * " + length + "PRECEDING AND " + length + "PRECEDING",
+                "0.1",
+                "5"));
         constructs.add(createOver(
-                "RANGE that ends later", "AVG(price)", "RANGE BETWEEN CURRENT ROW AND " + length + "FOLLOWING", "0.1", "5"));
+                "RANGE that ends later",
+                "AVG(price)",
+                "RANGE BETWEEN CURRENT ROW AND " + length + "FOLLOWING",
+                "0.1",
+                "5"));
         constructs.add(createOver("UNBOUNDED: AVG(price)", "AVG(price)", "ROWS UNBOUNDED PRECEDING", ""));
         constructs.add(createOver("LAG", "LAG(price, %s)", "", "10", "10000"));
         AGGREGATES.forEach(
@@ -314,7 +323,8 @@ public final class SqlCostBenchmark {
     private static Definition defineJavaFunction(
             String name, String jarHash, String method, List<Column> parameters, int stateLength) {
         List<SqlType> types = parameters.stream().map(Column::type).toList();
-        var routine = new JavaRoutine(name, jarHash, Methods.class.getName() + "." + method, types, SqlType.DOUBLE, stateLength);
+        var routine = new JavaRoutine(
+                name, jarHash, Methods.class.getName() + "." + method, types, SqlType.DOUBLE, stateLength);
         var _ = JavaCode.addRoutine(routine);
         return new Definition.SqlFunction(name, "", "", parameters, SqlType.DOUBLE, routine);
     }
@@ -327,7 +337,8 @@ public final class SqlCostBenchmark {
             int itemCount = construct.template().contains(ITEMS.name()) ? Integer.parseInt(size) : 0;
             // The large input runs first, and warms up the code for the small one.
             long largeNanos = measureRowNanos(plan, itemCount, LARGE_BATCH_COUNT);
-            row.add(Long.toString(measureRowNanos(plan, itemCount, SMALL_BATCH_COUNT))).add(Long.toString(largeNanos));
+            row.add(Long.toString(measureRowNanos(plan, itemCount, SMALL_BATCH_COUNT)))
+                    .add(Long.toString(largeNanos));
         }
         System.out.println(row);
     }
@@ -337,9 +348,15 @@ public final class SqlCostBenchmark {
         for (int run = 0; run < RUN_COUNT; run++) {
             var items = new Versions(new TreeMap<>(Map.of(
                     Long.MIN_VALUE,
-                    ReferenceVersion.of(ITEMS, LongStream.range(0, itemCount).mapToObj(SqlCostBenchmark::createItem).toList()))));
+                    ReferenceVersion.of(
+                            ITEMS,
+                            LongStream.range(0, itemCount)
+                                    .mapToObj(SqlCostBenchmark::createItem)
+                                    .toList()))));
             LocalDataflow dataflow = new LocalDataflow(
-                    plan, Long.MIN_VALUE, Map.of("symbols", createSymbols(), ITEMS.name(), items, CHANGING_ITEMS.name(), items));
+                    plan,
+                    Long.MIN_VALUE,
+                    Map.of("symbols", createSymbols(), ITEMS.name(), items, CHANGING_ITEMS.name(), items));
             boolean changesItems = plan.listReferenceTables().contains(CHANGING_ITEMS.name());
             var random = new SplittableRandom(1);
             long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();

@@ -113,20 +113,23 @@ final class SimulatedClient {
                     + "RANGE BETWEEN INTERVAL '1' SECOND PRECEDING AND INTERVAL '0.4' SECOND FOLLOWING) AS v FROM events",
             "SELECT name, event_time, MAX(amount) " + FRAME_BY_NAME
                     + "RANGE BETWEEN INTERVAL '3' SECOND PRECEDING AND INTERVAL '0.7' SECOND PRECEDING) AS v FROM events",
-            "SELECT name, window_end, SUM(amount) AS s FROM TUMBLE((SELECT name, event_time, COUNT(amount) " + FRAME_BY_NAME
+            "SELECT name, window_end, SUM(amount) AS s FROM TUMBLE((SELECT name, event_time, COUNT(amount) "
+                    + FRAME_BY_NAME
                     + "RANGE BETWEEN UNBOUNDED PRECEDING AND INTERVAL '0.5' SECOND FOLLOWING) AS amount FROM events),"
                     + " DESCRIPTOR(event_time), INTERVAL '1' SECOND) GROUP BY name, window_start, window_end",
-            "SELECT name, AVG(amount) " + FRAME_BY_NAME + "ROWS BETWEEN 5 PRECEDING AND 2 PRECEDING) AS v, EMA(amount, amount / 9e0) "
-                    + FRAME_BY_NAME + ") AS e FROM events",
+            "SELECT name, AVG(amount) " + FRAME_BY_NAME
+                    + "ROWS BETWEEN 5 PRECEDING AND 2 PRECEDING) AS v, EMA(amount, amount / 9e0) " + FRAME_BY_NAME
+                    + ") AS e FROM events",
             "SELECT name, window_end, SUM(s) OVER (PARTITION BY window_end) AS total, NTILE(3) OVER (PARTITION BY window_end ORDER BY s) AS n FROM "
                     + SUMS,
-            "SELECT window_end, l.name, r.name AS other FROM " + SUMS + " l FULL JOIN (SELECT name, window_end, s + 1 AS s FROM " + SUMS
-                    + ") r USING (window_end, s)",
-            "SELECT name, window_end, APPROX_COUNT_DISTINCT(amount) AS c, APPROX_PERCENTILE(amount, 0.5) AS p FROM " + HOP
-                    + " GROUP BY window_start, window_end, ROLLUP (name)",
+            "SELECT window_end, l.name, r.name AS other FROM " + SUMS
+                    + " l FULL JOIN (SELECT name, window_end, s + 1 AS s FROM " + SUMS + ") r USING (window_end, s)",
+            "SELECT name, window_end, APPROX_COUNT_DISTINCT(amount) AS c, APPROX_PERCENTILE(amount, 0.5) AS p FROM "
+                    + HOP + " GROUP BY window_start, window_end, ROLLUP (name)",
             "SELECT e.name, n.name AS other, event_time FROM events e JOIN names n ON category = 'c' || CAST(amount % 3 AS VARCHAR) AND n.name > e.name",
             "SELECT name, event_time FROM events e WHERE EXISTS (SELECT 1 FROM names WHERE category = 'c' || CAST(e.amount AS VARCHAR))",
-            "SELECT name, event_time::TIME(2) AS t, MIN(event_time::TIME) " + FRAME_BY_NAME + "ROWS 3 PRECEDING) AS v FROM events",
+            "SELECT name, event_time::TIME(2) AS t, MIN(event_time::TIME) " + FRAME_BY_NAME
+                    + "ROWS 3 PRECEDING) AS v FROM events",
             "SELECT event_time::TIME(0) AS t, SUM(amount) AS s FROM events GROUP BY event_time::TIME(0) EMIT CHANGES EVERY INTERVAL '0.3' SECOND",
             "SELECT COUNT(*) AS c, SUM(amount) AS s FROM events WHERE amount = 9 AND name = 'k3' EMIT CHANGES EVERY INTERVAL '0.3' SECOND");
 
@@ -200,6 +203,13 @@ final class SimulatedClient {
         simulator.awaitResult(
                 cluster.executeStatement("CREATE VIEW small_amounts AS SELECT * FROM events WHERE twice(amount) < 16"));
         simulator.awaitResult(cluster.executeStatement(drawCreation("permanent", drawPermanentQuery(), drawStart())));
+    }
+
+    /** Returns the queries on one stream. A scenario ignores the refusal of a statement, so a test checks that each can be created. */
+    static List<String> listQueries() {
+        return Stream.of(QUERIES, CHANGING_QUERIES, ANALYTIC_QUERIES)
+                .flatMap(List::stream)
+                .toList();
     }
 
     /** Other queries read it, so it has no changing result. */
@@ -438,7 +448,9 @@ final class SimulatedClient {
 
     /** Returns a query on some of the {@code candidates}. */
     private String drawQuery(List<String> candidates) {
-        List<String> queries = mix == QueryMix.BASIC || random.nextInt(3) == 0 ? QUERIES : mix == QueryMix.CHANGING ? CHANGING_QUERIES : ANALYTIC_QUERIES;
+        List<String> queries = mix == QueryMix.BASIC || random.nextInt(3) == 0
+                ? QUERIES
+                : mix == QueryMix.CHANGING ? CHANGING_QUERIES : ANALYTIC_QUERIES;
         String query = queries.get(random.nextInt(queries.size()));
         if (streams.size() == 1) {
             return query;
@@ -475,6 +487,7 @@ final class SimulatedClient {
     private String drawCreation(String name, String query, String start) {
         boolean supportsTimeSlices = Stream.of("DESCRIPTOR(", "SESSION(", "EMA(", "ASOF", "EMIT", "permanent")
                         .noneMatch(query::contains)
+                && !ANALYTIC_QUERIES.contains(query)
                 && streams.size() == 1;
         String partitioning = supportsTimeSlices && random.nextInt(3) == 0 ? "time" : "auto";
         String maxState = random.nextInt(5) == 0 ? "1 B" : "1 GB";

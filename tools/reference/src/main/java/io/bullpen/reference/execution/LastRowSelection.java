@@ -1,17 +1,17 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.reference.expression.TextHash;
-import java.util.function.Supplier;
 import io.bullpen.plan.expression.Expressions;
-import io.bullpen.plan.logical.ScanNode;
-import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.plan.logical.ChangesNode;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentHashMap;
+import io.bullpen.plan.logical.LatestNode;
+import io.bullpen.plan.logical.ScanNode;
+import io.bullpen.reference.expression.TextHash;
 import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Discards the source rows that no snapshot of LATEST selects, because a later row with their key precedes that snapshot. A first scan, with
@@ -37,7 +37,10 @@ public final class LastRowSelection implements SourceSelector {
         for (ReferenceQuery query : queries) {
             ChangesNode changes = ChangesNode.findIn(query.plan()).orElse(null);
             LatestNode latest = changes == null ? null : changes.findLatest().orElse(null);
-            if (changes == null || latest == null || latest.time() != null || !(latest.input() instanceof ScanNode scan)) {
+            if (changes == null
+                    || latest == null
+                    || latest.time() != null
+                    || !(latest.input() instanceof ScanNode scan)) {
                 return null;
             }
             List<String> names = RowOperators.streamColumnNames(scan).toList();

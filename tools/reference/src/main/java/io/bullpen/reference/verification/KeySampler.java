@@ -1,8 +1,8 @@
 package io.bullpen.reference.verification;
 
-import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.plan.logical.ChangesNode;
 import io.bullpen.plan.logical.LogicalPlan;
+import io.bullpen.plan.logical.TableJoinNode;
 import io.bullpen.reference.encoding.RowFormats;
 import io.bullpen.reference.execution.EventRow;
 import io.bullpen.reference.execution.InputSelection;

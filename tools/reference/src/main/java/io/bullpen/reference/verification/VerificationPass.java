@@ -1,19 +1,19 @@
 package io.bullpen.reference.verification;
 
-import io.bullpen.reference.encoding.AvroScanner;
-import io.bullpen.reference.execution.LastRowSelection;
-import io.bullpen.reference.execution.SourceSelector;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.QueryEntry;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.reference.encoding.AvroScanner;
 import io.bullpen.reference.execution.InputSelection;
+import io.bullpen.reference.execution.LastRowSelection;
 import io.bullpen.reference.execution.Parallelism;
 import io.bullpen.reference.execution.QueryTree;
 import io.bullpen.reference.execution.ReferenceQuery;
 import io.bullpen.reference.execution.RemovedRow;
 import io.bullpen.reference.execution.RowOutput;
+import io.bullpen.reference.execution.SourceSelector;
 import io.bullpen.reference.expression.TimeValues;
 import io.bullpen.reference.source.MergedScan;
 import io.bullpen.reference.source.SourceSnapshot;
@@ -98,10 +98,7 @@ final class VerificationPass {
                 .toList();
         tree = new QueryTree(referenceQueries, catalog.references(), parallelism);
         scan = new MergedScan(
-                context.store(),
-                sources,
-                table -> createSelector(table, sources, referenceQueries),
-                parallelism);
+                context.store(), sources, table -> createSelector(table, sources, referenceQueries), parallelism);
         FeedFollower follower = context.follower();
         if (follower != null) {
             scan.setExtender(source -> follower.extendSource(context, source));
@@ -110,8 +107,10 @@ final class VerificationPass {
     }
 
     /** A sample of an ended feed may read it twice, if that spares the decoding of most rows. */
-    private SourceSelector createSelector(StreamTable table, List<SourceSnapshot> sources, List<ReferenceQuery> referenceQueries) {
-        SourceSelector selector = InputSelection.createSelector(table.name(), referenceQueries, context.catalog().references());
+    private SourceSelector createSelector(
+            StreamTable table, List<SourceSnapshot> sources, List<ReferenceQuery> referenceQueries) {
+        SourceSelector selector = InputSelection.createSelector(
+                table.name(), referenceQueries, context.catalog().references());
         LastRowSelection lastRows = LastRowSelection.tryCreate(referenceQueries);
         if (!selector.equals(SourceSelector.ALL_ROWS)
                 || lastRows == null

@@ -1,28 +1,30 @@
 package io.bullpen.reference.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
+import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.StreamEntry;
 import io.bullpen.plan.table.DataFormat;
+import io.bullpen.plan.table.StreamTable;
+import io.bullpen.reference.StoredInput;
 import io.bullpen.reference.encoding.RowFormats;
+import io.bullpen.reference.execution.LastRowSelection;
 import io.bullpen.reference.execution.Parallelism;
+import io.bullpen.reference.execution.ReferenceQuery;
+import io.bullpen.reference.execution.SourceSelector;
 import io.bullpen.reference.source.OrderedScan;
 import io.bullpen.reference.source.SourceSnapshot;
 import io.bullpen.reference.store.RecordStore;
-import io.bullpen.reference.execution.SourceSelector;
-import io.bullpen.reference.execution.ReferenceQuery;
-import io.bullpen.reference.execution.LastRowSelection;
-import io.bullpen.catalog.QueryEntry;
-import io.bullpen.catalog.StreamEntry;
-import io.bullpen.plan.table.StreamTable;
-import io.bullpen.reference.StoredInput;
 import java.math.BigDecimal;
 import java.time.Instant;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 class LastRowSelectionTest {
-    private static final long START_MILLIS = Instant.parse("2027-01-08T00:00:00Z").toEpochMilli();
+    private static final long START_MILLIS =
+            Instant.parse("2027-01-08T00:00:00Z").toEpochMilli();
 
     private final StoredInput input = new StoredInput();
     private final StreamTable table = StoredInput.parseTable("prices", "'format' = 'avro', 'max-future-skew' = 'off'");
@@ -31,7 +33,8 @@ class LastRowSelectionTest {
     void keepsTheLastAcceptedRowOfEachKeyAndSnapshot() {
         input.applyChange(new StreamEntry(table, "id", 2, List.of(), Map.of()));
         input.addQuery(
-                "total", "SELECT SUM(price) FROM LATEST(TABLE prices, DESCRIPTOR(symbol)) EMIT CHANGES EVERY INTERVAL '1' SECOND");
+                "total",
+                "SELECT SUM(price) FROM LATEST(TABLE prices, DESCRIPTOR(symbol)) EMIT CHANGES EVERY INTERVAL '1' SECOND");
         appendPrice(0, "A", 1, 100);
         appendPrice(1, "A", 2, 300);
         appendPrice(1, "B", 3, 400);
