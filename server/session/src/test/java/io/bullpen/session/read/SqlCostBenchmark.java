@@ -357,7 +357,7 @@ public final class SqlCostBenchmark {
                     plan,
                     Long.MIN_VALUE,
                     Map.of("symbols", createSymbols(), ITEMS.name(), items, CHANGING_ITEMS.name(), items));
-            boolean changesItems = plan.listReferenceTables().contains(CHANGING_ITEMS.name());
+            boolean changesItems = plan.listReferenceTables().contains(CHANGING_ITEMS);
             var random = new SplittableRandom(1);
             long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             for (int batch = 0; batch < batchCount; batch++) {
