@@ -97,6 +97,9 @@ public final class PageFile {
         }
         ByteSlice compressed = codec.compressPages(pages);
         store.getArrayPool().releaseArray(pages);
+        if (store.pollDecoderWarmUp(length)) {
+            var _ = PageFileCodec.decompressPages(compressed);
+        }
         return compressed;
     }
 
@@ -116,6 +119,12 @@ public final class PageFile {
     public synchronized boolean isReadAtRestore() {
         return restoredPages.stream()
                 .anyMatch(page -> page.owner.chooseFileGroup(page) == PagedStructure.FileGroup.READ_AT_RESTORE);
+    }
+
+    /** Returns true if all missing pages belong to logs that a restore does not read. */
+    public synchronized boolean hasOnlyLogs() {
+        return restoredPages.stream()
+                .allMatch(page -> page.owner.chooseFileGroup(page) == PagedStructure.FileGroup.LONG_LIVED);
     }
 
     public boolean hasMissingPages() {

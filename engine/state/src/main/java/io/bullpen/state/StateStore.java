@@ -18,6 +18,11 @@ public final class StateStore implements AutoCloseable {
     /** While the disk is full, pages may exceed their limit by this fraction of it. */
     private static final int OVERDRAFT_DIVISOR = 4;
 
+    /** A smaller state is restored quickly even by code that is not compiled. */
+    private static final long MIN_WARMED_STATE_BYTES = 256 << 20;
+
+    private static final long DECODER_WARM_UP_BYTES = 96 << 20;
+
     private final MemoryAccount.Reservation reservation;
     private final ArrayPool arrayPool;
     private final PageCache cache;
@@ -30,6 +35,7 @@ public final class StateStore implements AutoCloseable {
     private final AtomicInteger nextSpaceNumber = new AtomicInteger();
     private final AtomicInteger nextFileNumber = new AtomicInteger();
     private final PageFileFiller checkpointFiller = new PageFileFiller(this);
+    private final AtomicLong warmedBytes = new AtomicLong();
     private volatile boolean closed;
 
     /** Opens a reservation of {@code memory}, and closes it with the store. */
@@ -147,6 +153,14 @@ public final class StateStore implements AutoCloseable {
 
     void removeSpace(StateSpace space) {
         spaces.remove(space);
+    }
+
+    /**
+     * Returns true if an uploaded file of {@code byteCount} should be decoded too. The JIT compiler has then optimized the decoder
+     * before this worker restores the shards of a lost one.
+     */
+    boolean pollDecoderWarmUp(int byteCount) {
+        return getResidentBytes() >= MIN_WARMED_STATE_BYTES && warmedBytes.getAndAdd(byteCount) < DECODER_WARM_UP_BYTES;
     }
 
     PageFileFiller getCheckpointFiller() {

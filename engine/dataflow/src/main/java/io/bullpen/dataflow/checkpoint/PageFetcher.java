@@ -16,13 +16,14 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.stream.Collectors;
+import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Fetches the page files of a state that is already in use: in the background, and each at once on the thread of an operator that
- * needs it. The background does not wait for the shard, so a step that needs all files takes no longer than reading them first.
+ * needs it. Keys and records come first, at full speed. Most entries of logs are not read for a long time, so their files follow
+ * slowly and leave the cores to the replay, unless operators wait for them. See journal/state-at-scale.md.
  */
 final class PageFetcher {
     private static final Logger LOGGER = LoggerFactory.getLogger(PageFetcher.class);
@@ -31,11 +32,17 @@ final class PageFetcher {
     /** One file is decompressed while another is read. */
     private static final int MIN_CONCURRENT_FETCHES = 2;
 
+    /** Between two files of logs. That loads up to 40 MB/s, on about a tenth of a core. */
+    private static final int PAUSE_MILLIS = 100;
+
     private final Scope scope;
     private final CheckpointReader reader;
     private final Executor executor;
     private final Map<PageFile, StateFile> storedFiles;
-    private final Queue<PageFile> queuedFiles;
+    private final int maxFetchCount;
+    private final Queue<PageFile> recordFiles = new ConcurrentLinkedQueue<>();
+    private final Queue<PageFile> logFiles = new ConcurrentLinkedQueue<>();
+    private final Semaphore readAheadPermits;
     private final Map<PageFile, Object> fetchLocks = new ConcurrentHashMap<>();
 
     /** The blocking reads of the background run on {@code executor}. */
@@ -44,22 +51,33 @@ final class PageFetcher {
         this.reader = reader;
         this.executor = executor;
         this.storedFiles = storedFiles;
-        // Keys and journals come first, and then the newest files, which have the frequent keys.
-        queuedFiles = List.copyOf(storedFiles.keySet()).reversed().stream()
-                .sorted(Comparator.comparing(file -> !file.isReadAtRestore()))
-                .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
+        maxFetchCount = Math.max(MIN_CONCURRENT_FETCHES, reader.countConcurrentReads(List.copyOf(storedFiles.values())));
+        readAheadPermits = new Semaphore(maxFetchCount);
     }
 
     void start() {
-        storedFiles.keySet().forEach(file -> file.setFetcher(() -> fetchOnDemand(file)));
-        int fetchCount =
-                Math.max(MIN_CONCURRENT_FETCHES, reader.countConcurrentReads(List.copyOf(storedFiles.values())));
-        for (int count = fetchCount; count > 0; count--) {
-            executor.execute(this::fetchNextFile);
+        // Keys and journals come first, and then the newest files, which have the frequent keys.
+        for (PageFile file : List.copyOf(storedFiles.keySet()).reversed().stream()
+                .sorted(Comparator.comparing(file -> !file.isReadAtRestore()))
+                .toList()) {
+            boolean hasOnlyLogs = file.hasOnlyLogs();
+            (hasOnlyLogs ? logFiles : recordFiles).add(file);
+            file.setFetcher(() -> fetchOnDemand(file, hasOnlyLogs));
         }
+        for (int count = maxFetchCount; count > 0; count--) {
+            fetchAll(recordFiles, 0);
+        }
+        fetchAll(logFiles, PAUSE_MILLIS);
     }
 
-    private void fetchOnDemand(PageFile file) {
+    /** A step that needs all files of logs takes no longer than reading them first, because each of its waits advances the others. */
+    private void fetchOnDemand(PageFile file, boolean readsAhead) {
+        for (int count = maxFetchCount; readsAhead && count > 0 && readAheadPermits.tryAcquire(); count--) {
+            executor.execute(() -> {
+                tryFetchNextFile(logFiles);
+                readAheadPermits.release();
+            });
+        }
         try {
             fetchFile(file);
         } catch (RuntimeException failure) {
@@ -67,31 +85,44 @@ final class PageFetcher {
         }
     }
 
-    /** Once the store is closed, no file has missing pages. */
-    private void fetchNextFile() {
-        PageFile file = queuedFiles.poll();
+    private void fetchAll(Queue<PageFile> files, int pauseMillis) {
+        executor.execute(() -> {
+            if (!tryFetchNextFile(files)) {
+                return;
+            }
+            if (pauseMillis == 0) {
+                fetchAll(files, 0);
+            } else {
+                scope.schedule(pauseMillis, () -> fetchAll(files, pauseMillis));
+            }
+        });
+    }
+
+    /** Returns false if no file is left, or after a failure. Once the store is closed, no file has missing pages. */
+    private boolean tryFetchNextFile(Queue<PageFile> files) {
+        PageFile file = files.poll();
         while (file != null && !file.hasMissingPages()) {
-            file = queuedFiles.poll();
+            file = files.poll();
         }
         if (file == null) {
-            return;
+            return false;
         }
         try {
             fetchFile(file);
         } catch (RuntimeException | OutOfMemoryError failure) {
             if (isTransient(failure)) {
                 LOGGER.warn("Will try again: {}", failure.getMessage());
-                queuedFiles.add(file);
-                scope.schedule(RETRY_MILLIS, () -> executor.execute(this::fetchNextFile));
-                return;
+                files.add(file);
+                scope.schedule(RETRY_MILLIS, () -> fetchAll(files, PAUSE_MILLIS));
+                return false;
             }
             // A file whose pages have all been discarded may have been deleted.
             if (file.hasMissingPages()) {
                 scope.execute(() -> scope.fail(failure));
-                return;
+                return false;
             }
         }
-        executor.execute(this::fetchNextFile);
+        return true;
     }
 
     private void fetchFile(PageFile file) {
