@@ -93,14 +93,14 @@ if a file has been deleted. `restore` writes the catalog last, in one transactio
 | index file | the state files of a row of shards | in a [grid](../docs/architecture.md#dataflows-tasks-and-steps) |
 
 No file changes once it is written. A checkpoint serializes no key: it marks the new pages as frozen, in work items of about a millisecond, and operators continue while other threads compress,
-check and send them. In Kafka, four shards take turns with their page files, so that commits of results do not queue behind all of them.
+check and send them. In Kafka, four shards take turns with their page files, so that commits of results do not queue behind all of them, until the checkpoint is 2 s old.
 
 The leader deletes the files that neither the last checkpoint needs, nor the start of a recent standby. A page is written again
 if its file would otherwise keep more garbage than there are live pages. In Kafka, which deletes only the oldest records, that includes all later files.
 
 | Restore | Pages |
 | --- | --- |
-| a restart with as many shards | are fetched in the background, and each file at once when a step needs it. None is uploaded again |
+| a restart with as many shards | are fetched in the background, those of logs at 40 MB/s, and each file at once when a step needs it. None is uploaded again |
 | a standby with as many shards | are read first. None is uploaded again if it takes over within 90 s of event time, as in a planned handover |
 | a merge or a resumed query | are read first, and uploaded again with the next checkpoint |
 | another number of shards | are read first. Each shard copies its keys, and uploads them |

@@ -103,7 +103,7 @@ What this says of a standby holds for a replica too, unless it names replicas.
 | A link between two workers of the active copy is slow | With replicas, rows take the other copy's link. A current standby takes over if three round trips in a row exceed those of its own links by 0.1 s. This needs a copy of at most 32 workers. Within an hour of such a takeover, the link must be slow for 30 s, and twice as long after each further one. |
 | A fetch of a task has taken 0.6 s, and its replica has run the step | The replica is promoted. Within an hour of that, the task must trail for 30 s. |
 | A worker is slow | See [below](../docs/scale.md#slow-workers). |
-| The standby lags | The active copy does not wait for it. Dropped queries stay in the catalog until it has passed their end. It is replaced after 60 s, or after 10 s if it has been current and other workers are free. The next one gets twice the time. |
+| The standby lags | The active copy does not wait for it. Dropped queries stay in the catalog until it has passed their end. It is replaced after 60 s plus 1 s per 10 MB of a shard, or after 10 s if it has been current and other workers are free. The next one gets twice the time. |
 
 A takeover needs a leading coordinator. The first checkpoint after it uploads all pages of the replaced tasks, unless their copy is less than 90 s old. A new standby starts after the next checkpoint, unless more than 4 million source records are unread.
 Each of its shards holds up to a quarter of a thread's share of the heap in output, and at most 256 MiB, in the [memory account](../docs/memory.md). Beyond that it waits.
@@ -115,7 +115,7 @@ Those of a slow worker are restored as after a failure.
 With another number of shards, split keys or `'partitioning' = 'time'`, a whole new copy starts as a standby, whatever `'replicas'` is, and takes over when it has kept up for 2 s.
 Without spare workers, both copies share workers until then, which needs CPU time and heap for both. The dataflow restarts from a checkpoint instead:
 
-- if no standby is ready 20 s after a SIGTERM or a worker became slow, or 60 s after another change;
+- if no standby is ready 20 s after a SIGTERM or a worker became slow, or 60 s plus 1 s per 10 MB of a shard after another change;
 - if more than 4 million source records are unread, because output is then late anyway.
 
 From the third failure in a row without a checkpoint, a dataflow's starts are at least 2 s apart, and twice as long after each further

@@ -21,6 +21,8 @@ mostly changed is now written whole. Journals and keys have files of their own, 
 
 `max_snapshot_millis` used to include the wait for a thread. It is now the longest work item, by the clock, so it includes a garbage collection that falls into one.
 
+In mix 42864, the longest item took 9.7 ms of CPU time, in the first checkpoint of a cold process, and no later one took 3 ms. So the higher figures are collections and waits for a core.
+
 ## The tail of a log
 
 Each checkpoint repeated the last page of each changed log, up to 64 KiB for a few new bytes.
@@ -54,6 +56,8 @@ The changes were not timed separately, and the first row has another skew. In th
 
 Half of the time is now one `pread` per record, about four per cold key. Such small records also leave little to evict: directories and the index of keys take about 60 bytes per key, and so 60% of those 300 MB.
 Mapping the file would hide the system calls only while the kernel caches it, and was not tried.
+
+The threads of a batch also contended for the lock of one `FileChannel`, which took 7% of a paging worker. With seven channels that is gone from the profile, and `pread` itself is 23%.
 
 Cleaning at a third instead of half of a page, while memory is ample, would halve the moved bytes. A table then exceeded twice its live bytes, so that was dropped.
 
@@ -90,6 +94,53 @@ One run each on an idle machine, at 3e2de170, and `many-groups` at 58fcdf2c. The
 A kill of the only worker cannot stay within 2 s: its restart takes 4 s. In `large-state`, a cold JVM on two cores then needs about 7 s to restore, a third of it for compiling, and replays at two to three times the feed's rate.
 The distinct symbols spent a fifth of their time in cache misses while interning decoded sets, and 15% renumbering values that were all in use. Without both, one run peaked at 1.6 s.
 The bars emit 4.6M rows at one instant with two threads, and peaked at 2.2, 2.5 and, on a busy machine, 3.8 s.
+
+## Where the seconds after a kill go
+
+A kill of the only worker includes the start of a process, so these runs have survivors and one copy. The machine was busy, and each figure is one run.
+The queries of `large-state` had 2 GB in four shards on two workers, with the whole cluster on four cores.
+
+| seconds | at first | with the first two changes below |
+| --- | ---: | ---: |
+| from the exit to the next generation | 0.15 | 0.16 |
+| keys and directories, beside the fetches | 4.6 | 2.6 |
+| the first step, which needs every file of records | 3.9 | 0.9 |
+| the replay, of 2.8 s and 7.5 s of events | 3.5 | 1.2 |
+| the highest latency of a result | 12.8 | 6.4 |
+
+The cores were saturated throughout. The first restore took 14 CPU-seconds: 5.3 to decode and fill pages, 3.5 to compile that code, 2.5 in the Kafka client, and 2 for directories and the index of keys.
+I had expected the replay to dominate.
+
+| cause | change |
+| --- | --- |
+| **The survivor restored its own shards too.** A plain filter orders its output by time slices, and every plan with slices was excluded from resumption, from moves of single shards and from division. | Only slices that reach state count. |
+| Directories grew by a quarter at a time while their journals were read | A checkpoint has their capacity. |
+| All files were fetched at full speed, although few of logs are needed soon: 3.3 of the 6 s of the one core that restored 1.4 GB of frames | Those of logs are fetched at 40 MB/s, and faster only while operators wait for some. |
+| The decoder ran for the first time: 2.3 s of compiling on that core | A shard with 256 MB also decodes the first 96 MB that it uploads. |
+
+### A second copy of large state
+
+With 5.5 GB on four workers of one thread, a kill left four shards on three threads, so a standby began to divide the keys again. That ended in a delay of 41 s, and of 7.3 s after these changes.
+
+| cause | change |
+| --- | --- |
+| The standby started 0.4 s into the replay, on the same cores | A successor waits for the end of a replay, unless a worker is leaving. |
+| A status waits for every shard, and one that copies keys answers none. The last status said that the standby was current, so it took over without having run a step. The takeover failed, and the dataflow restarted with another number of shards. | The age of an overdue status is added to its lag. |
+| A shard copied about 55 MB/s, so the timeouts of 60 s would have restarted any dataflow with more than 3 GB per shard | They grow by 1 s per 10 MB of a shard. |
+
+### What stands in the way
+
+- **Random keys need all records.** The first step of `large-state` has 50,000 keys, and so touches each of a shard's 12,000 pages. Fetching single pages would not help. A restore therefore costs
+  about 3 CPU-seconds per GB of records, and only logs are free.
+- **Rows that wait for the watermark are in no checkpoint.** After the kill of `long-lateness`, 30M records are read again, and no step can run before the last, because any of them may be due first. A third of that
+  time is compiling, and the rest is flat: 12% decoding, 10% packing, 7% classifying. A checkpoint could list the lowest time of each range of offsets. A reader would then need two positions per partition, one
+  at the oldest rows and one at the newest, with their own watermarks, counts and side outputs. That was not built.
+- **A promoted replica uploads all its pages.** Its pages differ from the owner's, because cleaning and eviction depend on timing. It could keep the files of its start that the owner still names, but a replica
+  that has run for an hour has none. For 9 GB the upload took about 25 s and delayed no result, but no checkpoint completes and no new replica starts meanwhile.
+
+## Uploads to busy brokers
+
+On separate machines, a checkpoint of the options workload took up to 92 s. Four shards took turns with one transaction of 1.4 MB, which needed 100 ms. A checkpoint that is 2 s old now takes no turns.
 
 ## Changes of a reference table
 

@@ -51,7 +51,8 @@ final class PageFetcher {
         this.reader = reader;
         this.executor = executor;
         this.storedFiles = storedFiles;
-        maxFetchCount = Math.max(MIN_CONCURRENT_FETCHES, reader.countConcurrentReads(List.copyOf(storedFiles.values())));
+        maxFetchCount =
+                Math.max(MIN_CONCURRENT_FETCHES, reader.countConcurrentReads(List.copyOf(storedFiles.values())));
         readAheadPermits = new Semaphore(maxFetchCount);
     }
 
