@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Vector {
     /** The most rows in a batch that passes between operators. Each batch visits every operator of up to 1,000 queries. */
-    public static final int BATCH_CAPACITY = Integer.getInteger("tile", 16_384);
+    public static final int BATCH_CAPACITY = 16_384;
 
     public static final byte PRESENT = 0;
     public static final byte NULL = 1;

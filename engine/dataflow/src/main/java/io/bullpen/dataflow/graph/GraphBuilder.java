@@ -205,25 +205,7 @@ final class GraphBuilder {
                 .assignCounter(
                         guard.queryIds(),
                         node.operator() instanceof PhysicalOperator.Exchange ? node.getOnlyInputId() : node.id());
-        int mode = Integer.getInteger("order", 0);
-        io.bullpen.runtime.expression.ExpressionScope.RANK = mode == 0 || node.operator() instanceof PhysicalOperator.Exchange || node.inputIds().isEmpty() ? "" : rank(node, mode);
         guard.runAction(() -> addNode(node, fragment, guard));
-    }
-    private @Nullable Map<String, List<PhysicalNode>> cons;
-    private static String cols(Object o) {
-        return java.util.regex.Pattern.compile("name=(price|volume|score|broker|quantity|market|flag|venue|side)").matcher(o.toString()).results().map(r -> r.group(1)).distinct().sorted().toList().toString();
-    }
-    private String rank(PhysicalNode node, int mode) {
-        if (cons == null) cons = plan.groupConsumers();
-        String below = cons.getOrDefault(node.id(), List.of()).stream().map(c -> rank(c, mode)).min(String::compareTo).orElse("");
-        return switch (node.operator()) {
-            case PhysicalOperator.Over o -> "o" + o.groupId() + (mode == 2 ? cols(o.calls()) : "");
-            case PhysicalOperator.PaneAggregate o -> "p" + o.keys() + (mode == 2 ? cols(o.calls()) : "");
-            case PhysicalOperator.WindowMerge o -> "p" + o.keys() + (mode == 2 ? cols(o.pane() == null ? "" : o.pane().calls()) : "");
-            case PhysicalOperator.Filter f -> below + (mode == 2 ? cols(f) : "");
-            case PhysicalOperator.Output _ -> "z";
-            default -> below;
-        };
     }
 
     private void addNode(PhysicalNode node, Fragment fragment, OperatorGuard guard) {

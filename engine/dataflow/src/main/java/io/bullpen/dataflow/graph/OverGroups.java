@@ -46,9 +46,7 @@ final class OverGroups {
         fragment.getStages().addOperator(input, operator, output);
         guard.addStopAction(operator::stop);
         if (group.frames().isComplete()) {
-String r = io.bullpen.runtime.expression.ExpressionScope.RANK; io.bullpen.runtime.expression.ExpressionScope.RANK = "";
             input.getScope().getOriginScope().addConsumer(group.guard().guardConsumer(group.node()));
-io.bullpen.runtime.expression.ExpressionScope.RANK = r;
             fragment.getStages()
                     .getStage(input.getStageIndex())
                     .addListener(group.guard().guardListener(group.node()));

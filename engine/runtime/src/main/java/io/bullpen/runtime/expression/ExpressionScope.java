@@ -43,8 +43,6 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
     private FilteredRows origin;
     private BatchConsumer[] consumers = {};
     private long batchNumber;
- public static String RANK = "";
- private final List<String> ranks = new ArrayList<>();
     private int rowCount;
     private int bufferedColumnCount;
 
@@ -119,13 +117,8 @@ public final class ExpressionScope implements BatchScope, BatchConsumer {
     }
 
     public void addConsumer(BatchConsumer consumer) {
-        int at = ranks.size();
-        String rank = RANK;
-        while (at > 0 && ranks.get(at - 1).compareTo(rank) > 0) at--;
-        ranks.add(at, rank);
-        List<BatchConsumer> all = new ArrayList<>(Arrays.asList(consumers));
-        all.add(at, consumer);
-        consumers = all.toArray(BatchConsumer[]::new);
+        consumers = Arrays.copyOf(consumers, consumers.length + 1);
+        consumers[consumers.length - 1] = consumer;
     }
 
     @Override
