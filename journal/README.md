@@ -26,6 +26,7 @@ of a mechanism, which the documentation only summarizes. [bugs.md](bugs.md) list
 - [Decimal types above 38 digits](decimal-types.md)
 - [Packed rows, tiles, and one row order per key set](tiles.md)
 - [The passes over a tile](tile-passes.md)
+- [The whole worker in steady state](worker-profile.md)
 - [A pool of work items, and the task as a whole worker](work-items.md)
 - [Expressions and windows on tiles, with the Vector API](vector-kernels.md)
 
