@@ -57,9 +57,11 @@ of a mechanism, which the documentation only summarizes. [bugs.md](bugs.md) list
 - [Forming fewer pairs in interval joins](join-pairs.md)
 - [One history per key for all filters of OVER](frame-groups.md)
 - [Rings for frequent keys, and what a frame costs](frame-rings.md)
+- [Frames with many keys: blocks of runs, and why that is all](frame-blocks.md)
 - [Window state as immutable segments](window-segments.md)
 - [Many keys: deferred rows, and a dictionary per shard](deferred-rows.md)
 - [Joins of streams on the state store, and aggregates without pairs](joins-in-logs.md)
+- [Storing only the rows of a join that can pair](join-pruning.md)
 - [Large reference tables that change often](reference-tables.md)
 
 ## Coordination

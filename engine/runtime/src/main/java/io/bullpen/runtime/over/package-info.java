@@ -14,7 +14,7 @@
  * Cursors and sums can be computed from a history, so only those of long
  * frames are stored.
  *
- * <p>A cache miss costs about twenty times as much alone as in a short loop over many keys. So every first access to a record, a
- * slot or a chunk is in such a loop.
+ * <p>A cache miss costs about ten times as much alone as in a short loop over many keys. So every first access to a record, a
+ * slot or a chunk is in such a loop, over a block of runs whose lines stay in the cache until they are used.
  */
 package io.bullpen.runtime.over;
