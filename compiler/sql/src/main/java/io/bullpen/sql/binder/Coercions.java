@@ -25,12 +25,12 @@ final class Coercions {
                     "cannot cast %s to %s; use EXTRACT or TIMESTAMPDIFF to turn a time into a number"
                             .formatted(source, type));
         }
-        if ((source.isTime() && type.isDate()) || (source.isDate() && type.isTime())) {
+        if (source.isTime() && type.isDate()) {
             throw new QueryException(
                     SqlState.DATATYPE_MISMATCH,
                     "cannot cast %s to %s; add a DATE and a TIME for a TIMESTAMP".formatted(source, type));
         }
-        if (source.isTimestamp() && type.isTime()) {
+        if (source.kind() == TypeKind.TIMESTAMP && !source.isTime() && type.isTime()) {
             return LibraryCalls.buildCall(ScalarFunction.TIME_OF_DAY, value, Literals.ofInt(type.getFractionDigits()));
         }
         return convertValue(value, type);

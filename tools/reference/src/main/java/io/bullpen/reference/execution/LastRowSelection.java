@@ -14,10 +14,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Discards the source rows that no snapshot of LATEST selects, because a later row with their key precedes that snapshot. A first scan, with
- * {@link #getRecorder}, finds those later rows. A collision of the 64-bit hashes could only hide rows from the reference, which fails the comparison.
+ * Discards the source rows that no snapshot of LATEST selects, because a later row with their key precedes that snapshot.
+ * A collision of the 64-bit hashes could only hide rows from the reference, which fails the comparison.
  */
-public final class LastRowSelection implements SourceSelector {
+final class LastRowSelection implements TwoPassSelection {
     /** An entry takes about 100 bytes. The rows of further keys and snapshots are all kept. */
     private static final long MAX_ENTRY_COUNT = Runtime.getRuntime().maxMemory() / 8 / 100;
 
@@ -32,7 +32,7 @@ public final class LastRowSelection implements SourceSelector {
     }
 
     /** Returns null unless each of {@code queries} applies LATEST, without a horizon, directly to the columns of a stream. */
-    public static @Nullable LastRowSelection tryCreate(List<ReferenceQuery> queries) {
+    static @Nullable LastRowSelection tryCreate(List<ReferenceQuery> queries) {
         Set<SnapshotKey> snapshotKeys = new LinkedHashSet<>();
         for (ReferenceQuery query : queries) {
             ChangesNode changes = ChangesNode.findIn(query.plan()).orElse(null);
@@ -52,7 +52,7 @@ public final class LastRowSelection implements SourceSelector {
         return snapshotKeys.isEmpty() ? null : new LastRowSelection(List.copyOf(snapshotKeys));
     }
 
-    /** Returns the selector of the first scan, which needs no row. */
+    @Override
     public SourceSelector getRecorder() {
         return new SourceSelector() {
             @Override

@@ -99,7 +99,7 @@ record SourceBranch(LogicalNode input, List<Expression> keys) {
                 && traceKeys(input, Expressions.substituteAll(keys, definitions), branches);
     }
 
-    private static boolean isStateless(LogicalNode node) {
+    static boolean isStateless(LogicalNode node) {
         return switch (node) {
             case ScanNode _ -> true;
             case FilterNode _, ProjectNode _, LookupJoinNode _ ->

@@ -7,7 +7,7 @@ import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.encoding.AvroScanner;
 import io.bullpen.reference.execution.InputSelection;
-import io.bullpen.reference.execution.LastRowSelection;
+import io.bullpen.reference.execution.TwoPassSelection;
 import io.bullpen.reference.execution.Parallelism;
 import io.bullpen.reference.execution.QueryTree;
 import io.bullpen.reference.execution.ReferenceQuery;
@@ -106,26 +106,25 @@ final class VerificationPass {
         retainQueries(queries.size());
     }
 
-    /** A sample of an ended feed may read it twice, if that spares the decoding of most rows. */
+    /** A sample of an ended feed may read it twice, if that spares the sorting and the operators most rows. */
     private SourceSelector createSelector(
             StreamTable table, List<SourceSnapshot> sources, List<ReferenceQuery> referenceQueries) {
         SourceSelector selector = InputSelection.createSelector(
                 table.name(), referenceQueries, context.catalog().references());
-        LastRowSelection lastRows = LastRowSelection.tryCreate(referenceQueries);
+        TwoPassSelection twoPasses = TwoPassSelection.tryCreate(table, referenceQueries, context.catalog().references());
         if (!selector.equals(SourceSelector.ALL_ROWS)
-                || lastRows == null
+                || twoPasses == null
                 || sources.size() > 1
                 || !context.options().samplesKeys()
-                || context.follower() != null
-                || !AvroScanner.canScan(table)) {
+                || context.follower() != null) {
             return selector;
         }
-        try (var firstScan = new MergedScan(context.store(), sources, _ -> lastRows.getRecorder(), parallelism)) {
+        try (var firstScan = new MergedScan(context.store(), sources, _ -> twoPasses.getRecorder(), parallelism)) {
             while (firstScan.readBatch() != null) {
                 // The recorder sees each row.
             }
         }
-        return lastRows;
+        return twoPasses;
     }
 
     static @Nullable TopicComparison createErrorComparison(VerificationContext context) {

@@ -1,5 +1,7 @@
 package io.bullpen.reference.verification;
 
+import org.junit.jupiter.api.BeforeEach;
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.QueryEntry;
@@ -8,7 +10,7 @@ import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.StoredInput;
 import io.bullpen.reference.encoding.RowFormats;
-import io.bullpen.reference.execution.LastRowSelection;
+import io.bullpen.reference.execution.TwoPassSelection;
 import io.bullpen.reference.execution.Parallelism;
 import io.bullpen.reference.execution.ReferenceQuery;
 import io.bullpen.reference.execution.SourceSelector;
@@ -22,16 +24,37 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class LastRowSelectionTest {
+class TwoPassSelectionTest {
     private static final long START_MILLIS =
             Instant.parse("2027-01-08T00:00:00Z").toEpochMilli();
 
     private final StoredInput input = new StoredInput();
     private final StreamTable table = StoredInput.parseTable("prices", "'format' = 'avro', 'max-future-skew' = 'off'");
 
+    @BeforeEach
+    void createTable() {
+        input.applyChange(new StreamEntry(table, "id", 2, List.of(), Map.of()));
+    }
+
+    @Test
+    void keepsTheRowsThatCanReplaceARowOfASampledGroup() {
+        input.addQuery(
+                "counts",
+                "SELECT price % 2, COUNT(*) FROM LATEST(TABLE prices, DESCRIPTOR(symbol), DESCRIPTOR(ts), INTERVAL '5' SECOND)"
+                        + " WHERE price < 8 GROUP BY 1 EMIT CHANGES EVERY INTERVAL '1' SECOND");
+        appendPrice(0, "A", 2, 100);
+        appendPrice(1, "B", 4, 200);
+        appendPrice(1, "A", 3, 1300);
+        appendPrice(0, "C", 9, 1400);
+        appendPrice(0, "A", 8, 2500);
+        appendPrice(0, "D", 6, 9000);
+        appendPrice(1, "D", 6, 9000);
+
+        assertThat(selectPrices(key -> ((BigDecimal) key.getFirst()).signum() > 0)).containsExactly(2, 3, 8);
+    }
+
     @Test
     void keepsTheLastAcceptedRowOfEachKeyAndSnapshot() {
-        input.applyChange(new StreamEntry(table, "id", 2, List.of(), Map.of()));
         input.addQuery(
                 "total",
                 "SELECT SUM(price) FROM LATEST(TABLE prices, DESCRIPTOR(symbol)) EMIT CHANGES EVERY INTERVAL '1' SECOND");
@@ -45,11 +68,16 @@ class LastRowSelectionTest {
         appendPrice(0, "A", 7, 1600);
         appendPrice(0, "C", 8, 9000);
         appendPrice(1, "C", 9, 9000);
-        List<QueryEntry> entries = List.copyOf(input.getCatalog().queries().values());
-        LastRowSelection selection = LastRowSelection.tryCreate(List.of(ReferenceQuery.of(entries.getFirst(), null)));
 
+        assertThat(selectPrices(_ -> true)).containsExactly(2, 4, 3, 7);
+    }
+
+    private List<Integer> selectPrices(Predicate<List<Object>> keyFilter) {
+        List<QueryEntry> entries = List.copyOf(input.getCatalog().queries().values());
+        TwoPassSelection selection =
+                TwoPassSelection.tryCreate(table, List.of(ReferenceQuery.of(entries.getFirst(), keyFilter)), Map.of());
         assertThat(readPrices(entries, selection.getRecorder())).isEmpty();
-        assertThat(readPrices(entries, selection)).containsExactly(2, 4, 3, 7);
+        return readPrices(entries, selection);
     }
 
     private List<Integer> readPrices(List<QueryEntry> entries, SourceSelector selector) {

@@ -1,0 +1,21 @@
+package io.bullpen.reference.execution;
+
+import io.bullpen.reference.encoding.AvroScanner;
+import io.bullpen.catalog.ReferenceEntry;
+import io.bullpen.plan.table.StreamTable;
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.List;
+
+/** Selects the source rows of LATEST, whose effect depends on other rows. A first scan, with {@link #getRecorder}, collects what decides that. */
+public interface TwoPassSelection extends SourceSelector {
+    /** Returns null if no first scan of {@code table}, the only stream of {@code queries}, would spare rows. */
+    static @Nullable TwoPassSelection tryCreate(
+            StreamTable table, List<ReferenceQuery> queries, Map<String, ReferenceEntry> references) {
+        TwoPassSelection lastRows = AvroScanner.canScan(table) ? LastRowSelection.tryCreate(queries) : null;
+        return lastRows != null ? lastRows : RevisedKeySelection.tryCreate(queries, references);
+    }
+
+    /** Returns the selector of the first scan, which needs no row. */
+    SourceSelector getRecorder();
+}
