@@ -1,20 +1,20 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.reference.expression.BoxedValues;
 import io.bullpen.catalog.ReferenceEntry;
-import io.bullpen.plan.logical.LogicalNode;
-import io.bullpen.plan.logical.LatestNode;
 import io.bullpen.plan.logical.ChangesNode;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Map;
-import java.util.Arrays;
+import io.bullpen.plan.logical.LatestNode;
+import io.bullpen.plan.logical.LogicalNode;
+import io.bullpen.reference.expression.BoxedValues;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the source rows whose key of LATEST has a row in a sampled group. Only those can add to such a group, or replace one of its rows. */
 final class RevisedKeySelection implements TwoPassSelection {
@@ -31,7 +31,8 @@ final class RevisedKeySelection implements TwoPassSelection {
     }
 
     /** Returns null unless each of {@code queries} samples groups of LATEST, and a source row alone determines both of its keys. */
-    static @Nullable RevisedKeySelection tryCreate(List<ReferenceQuery> queries, Map<String, ReferenceEntry> references) {
+    static @Nullable RevisedKeySelection tryCreate(
+            List<ReferenceQuery> queries, Map<String, ReferenceEntry> references) {
         var factory = new RowOperators(references, Parallelism.CALLING_THREAD);
         List<SampledQuery> sampled = new ArrayList<>();
         for (ReferenceQuery query : queries) {
@@ -51,7 +52,8 @@ final class RevisedKeySelection implements TwoPassSelection {
                 groupInput = node.withInputs(List.of(groupInput));
             }
             sampled.add(new SampledQuery(
-                    new InputKeys(new SourceBranch(groupInput, RowOperators.listExpressions(changes.keys())), false, factory),
+                    new InputKeys(
+                            new SourceBranch(groupInput, RowOperators.listExpressions(changes.keys())), false, factory),
                     keyFilter,
                     new InputKeys(new SourceBranch(latest.input(), latest.keys()), false, factory),
                     ConcurrentHashMap.newKeySet()));
@@ -78,7 +80,8 @@ final class RevisedKeySelection implements TwoPassSelection {
         return retainOffsets(rows, offsets);
     }
 
-    private static Set<Long> findOffsets(InputKeys keys, List<EventRow> rows, Predicate<List<@Nullable Object>> filter) {
+    private static Set<Long> findOffsets(
+            InputKeys keys, List<EventRow> rows, Predicate<List<@Nullable Object>> filter) {
         return keys.computeKeys(rows).stream()
                 .filter(key -> BoxedValues.findError(key.values()) == null && filter.test(Arrays.asList(key.values())))
                 .map(EventRow::offset)
@@ -86,6 +89,8 @@ final class RevisedKeySelection implements TwoPassSelection {
     }
 
     private static List<EventRow> retainOffsets(List<EventRow> rows, Set<Long> offsets) {
-        return offsets.isEmpty() ? List.of() : rows.stream().filter(row -> offsets.contains(row.offset())).toList();
+        return offsets.isEmpty()
+                ? List.of()
+                : rows.stream().filter(row -> offsets.contains(row.offset())).toList();
     }
 }

@@ -1,11 +1,11 @@
 package io.bullpen.reference.execution;
 
-import io.bullpen.reference.encoding.AvroScanner;
 import io.bullpen.catalog.ReferenceEntry;
 import io.bullpen.plan.table.StreamTable;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
+import io.bullpen.reference.encoding.AvroScanner;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Selects the source rows of LATEST, whose effect depends on other rows. A first scan, with {@link #getRecorder}, collects what decides that. */
 public interface TwoPassSelection extends SourceSelector {

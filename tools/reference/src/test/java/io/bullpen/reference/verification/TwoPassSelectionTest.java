@@ -1,7 +1,5 @@
 package io.bullpen.reference.verification;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bullpen.catalog.QueryEntry;
@@ -10,10 +8,10 @@ import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.StoredInput;
 import io.bullpen.reference.encoding.RowFormats;
-import io.bullpen.reference.execution.TwoPassSelection;
 import io.bullpen.reference.execution.Parallelism;
 import io.bullpen.reference.execution.ReferenceQuery;
 import io.bullpen.reference.execution.SourceSelector;
+import io.bullpen.reference.execution.TwoPassSelection;
 import io.bullpen.reference.source.OrderedScan;
 import io.bullpen.reference.source.SourceSnapshot;
 import io.bullpen.reference.store.RecordStore;
@@ -22,6 +20,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class TwoPassSelectionTest {
@@ -50,7 +50,8 @@ class TwoPassSelectionTest {
         appendPrice(0, "D", 6, 9000);
         appendPrice(1, "D", 6, 9000);
 
-        assertThat(selectPrices(key -> ((BigDecimal) key.getFirst()).signum() > 0)).containsExactly(2, 3, 8);
+        assertThat(selectPrices(key -> ((BigDecimal) key.getFirst()).signum() > 0))
+                .containsExactly(2, 3, 8);
     }
 
     @Test
