@@ -197,6 +197,10 @@ class Audit:
         assert has_passed, output[-1000:]
         return next(line for line in output.splitlines() if line.startswith(("Compared", "OK")))
 
+    def verify_output(self):
+        selection = ["--query", self.options.verify_queries] if self.options.verify_queries else []
+        return self.run_verifier("verify", "--sample-keys", self.options.verify_keys, *selection)
+
     def check_acknowledgements(self, classified_trades):
         consumer = Consumer({"bootstrap.servers": self.cluster.kafka, "group.id": "audit", "log_level": 0})
         for partition in range(self.options.partitions):
@@ -238,11 +242,8 @@ class Audit:
             )
         for path in sorted((self.directory / "clients").glob("*.*")):
             checks_by_name[path.name] = partial(checks.check_client, topics, path)
-        selection = ["--query", self.options.verify_queries] if self.options.verify_queries else []
         checks_by_name = {
-            "bullpen verify": partial(
-                self.run_verifier, "verify", "--sample-keys", self.options.verify_keys, *selection
-            ),
+            "bullpen verify": self.verify_output,
             "bullpen audit": partial(self.run_verifier, "audit"),
         } | checks_by_name
         self.run_checks(checks_by_name)
@@ -274,7 +275,8 @@ class Audit:
         stop_event.set()
         recorder.join()
         self.run_checks(
-            {
+            {"restored bullpen verify": self.verify_output}
+            | {
                 f"restored {name}": partial(checks.check_results, topics, accepted, name, start_times, False)
                 for name in names
                 if find_definition(name).model

@@ -5,33 +5,29 @@ import io.bullpen.catalog.Namespace;
 import io.bullpen.dataflow.checkpoint.CheckpointStorage;
 import io.bullpen.environment.BlobStore;
 import io.bullpen.environment.Scope;
+import io.bullpen.environment.log.LogException;
 import io.bullpen.lifecycle.backup.BackupRestorer;
 import io.bullpen.lifecycle.backup.BackupWriter;
-import io.bullpen.reference.verification.VerificationReport;
 import io.bullpen.simulation.SimulatedBlobStore;
 import io.bullpen.simulation.SimulatedLog;
 import io.bullpen.simulation.SimulatedProcess;
 import io.bullpen.simulation.Simulator;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a backup during the faults of a scenario, and later replaces the cluster by a restored one. */
 final class BackupCheck {
     private static final int BACKUP_TIMEOUT_MILLIS = 120_000;
+    private static final int RETRY_DELAY_MILLIS = 1000;
 
     /** Exceeds the timeout of the transactions that the killed nodes leave open. */
     private static final int OUTAGE_MILLIS = 70_000;
 
-    private static final Pattern MISSING_SIDE_OUTPUT =
-            Pattern.compile("in bullpen\\.(late|rejected)\\..*, a record is missing.*", Pattern.DOTALL);
-
     private final Simulator simulator;
     private final SimulatedCluster cluster;
     private final @Nullable SimulatedBlobStore stateStore;
-    private final SimulatedBlobStore backupStore;
     private final CompletableFuture<Backup> backup = new CompletableFuture<>();
+    private SimulatedBlobStore backupStore;
 
     private interface Command {
         CompletableFuture<Backup> start(CheckpointStorage storage, BlobStore backup, Scope scope);
@@ -44,15 +40,20 @@ final class BackupCheck {
         backupStore = new SimulatedBlobStore(simulator);
     }
 
-    /** A restored cluster writes late and rejected records only from its checkpoints on. */
-    static List<String> listFailures(VerificationReport report) {
-        return StrictVerification.listFailures(report).stream()
-                .filter(MISSING_SIDE_OUTPUT.asMatchPredicate().negate())
-                .toList();
-    }
-
+    /** A lost response of the log ends the command, which a user then repeats with an empty location. */
     void startBackup() {
-        startCommand((from, to, scope) -> new BackupWriter(from, to, scope).writeBackup(), backup);
+        CompletableFuture<Backup> attempt = new CompletableFuture<>();
+        startCommand((from, to, scope) -> new BackupWriter(from, to, scope).writeBackup(), attempt);
+        var _ = attempt.whenComplete((written, failure) -> {
+            if (failure == null) {
+                backup.complete(written);
+            } else if (failure instanceof LogException lost && lost.getReason() == LogException.Reason.UNAVAILABLE) {
+                backupStore = new SimulatedBlobStore(simulator);
+                simulator.schedule(RETRY_DELAY_MILLIS, this::startBackup);
+            } else {
+                backup.completeExceptionally(failure);
+            }
+        });
     }
 
     /** Kills all nodes, deletes all topics but the sources, restores the backup and starts the nodes. */

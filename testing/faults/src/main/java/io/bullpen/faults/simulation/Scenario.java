@@ -37,7 +37,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -297,13 +296,11 @@ public final class Scenario {
             }
         }
         awaitSuccess(() -> client.advanceWatermark(60_000));
-        return awaitVerification(
-                        () -> OutputVerifier.verifyRecords(
-                                new SimulatedStore(cluster.getLog()),
-                                readCatalog(),
-                                Namespace.DEFAULT,
-                                VerificationOptions.IN_MEMORY),
-                        BackupCheck::listFailures)
+        return awaitVerification(() -> OutputVerifier.verifyRecords(
+                        new SimulatedStore(cluster.getLog()),
+                        readCatalog(),
+                        Namespace.DEFAULT,
+                        VerificationOptions.IN_MEMORY))
                 .rowCount();
     }
 
@@ -480,24 +477,21 @@ public final class Scenario {
     }
 
     private VerificationReport awaitCompleteOutput() {
-        VerificationReport report = awaitVerification(
-                () -> droppedQueries.verifyOutput(
-                        new SimulatedStore(cluster.getLog(), /* includesExpired= */ true),
-                        restoreExpiredHistory(readCatalog()),
-                        client.getDropsByName()),
-                StrictVerification::listFailures);
+        VerificationReport report = awaitVerification(() -> droppedQueries.verifyOutput(
+                new SimulatedStore(cluster.getLog(), /* includesExpired= */ true),
+                restoreExpiredHistory(readCatalog()),
+                client.getDropsByName()));
         checkRecordCounts();
         return report;
     }
 
-    private VerificationReport awaitVerification(
-            Supplier<VerificationReport> verifier, Function<VerificationReport, List<String>> failureSelector) {
+    private VerificationReport awaitVerification(Supplier<VerificationReport> verifier) {
         for (int waitMillis = 1000; ; waitMillis *= 2) {
             // A worker that was still draining when the faults ended exits later.
             cluster.listNodes().forEach(cluster::restartNode);
             simulator.runFor(waitMillis);
             VerificationReport report = verifier.get();
-            List<String> failures = failureSelector.apply(report);
+            List<String> failures = StrictVerification.listFailures(report);
             if (failures.isEmpty()) {
                 return report;
             }
