@@ -280,6 +280,8 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N312 | `verify` fails after a restore, because earlier late records are missing | fixed | `BackupTest.recordsTheLossOfEarlierLateRecords` | [N310-restore-skips-rows](bugs/N310-restore-skips-rows.md) |
 | N310a | A backup that was taken during a suspension stalls its dataflow after the restore | fixed | `BackupTest.continuesQueriesThatWereChangingDuringTheBackup`, seed 16 | [N310-restore-skips-rows](bugs/N310-restore-skips-rows.md) |
 | N310b | A restored query that was merging begins later than the printed time | fixed | the same test, seeds 78 and 88 | [N310-restore-skips-rows](bugs/N310-restore-skips-rows.md) |
+| N313 | The isolation of a query ends its subscriptions | fixed | `ChangedResultsTest.awaitsTheResumptionOfAnIsolatedQuery` | none |
+| N314 | After a restore, late records are missing beyond the recorded gap | fixed | simulation seeds 910000266 and 910000281 at 859f2aba | [N310-restore-skips-rows](bugs/N310-restore-skips-rows.md) |
 | L1 | A query that is suspended after two pending replacements resumes with a gap | fixed | `QuerySuccessionTest.resumesAtTheSuspensionAfterTwoPendingReplacements` | [L1-gap-after-two-pending-replacements](bugs/L1-gap-after-two-pending-replacements.md) |
 | L2 | Further faults of replacements, merges and side-output ownership | fixed | see F19 and L2a; `StandbyTest.restartsTheSuccessorForAColumnThatIsAddedDuringItsTakeover` | [L2-lifecycle-leads](bugs/L2-lifecycle-leads.md) |
 | L2a | Merges during a purge, a failed primary, and saved state from two dataflows | fixed | `DataflowMergeTest.readsTheSavedStateThatWasWrittenLastWhateverItsGeneration` | [L2a-merges-between-removals-and-saves](bugs/L2a-merges-between-removals-and-saves.md) |

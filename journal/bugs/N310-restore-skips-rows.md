@@ -15,3 +15,4 @@ The earlier tests took backups only of settled queries. The auditor's test takes
 With the three fixes, 300 seeds pass.
 
 N312: the late and rejected records from before the backup are gone with their topics, and `verify` required them. `restore` now records that gap with its offsets, and `DESCRIBE` shows it.
+N314: that gap must also cover the records that a merged or removed dataflow wrote beyond the checkpoints, because no restored one writes them again.

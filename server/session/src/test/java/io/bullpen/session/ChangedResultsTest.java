@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bullpen.catalog.Catalog;
 import io.bullpen.catalog.CatalogChange;
 import io.bullpen.catalog.QueryEntry;
+import io.bullpen.catalog.QueryFailure;
 import io.bullpen.catalog.QueryState.Event;
 import io.bullpen.data.ByteSlice;
+import io.bullpen.data.Position;
 import io.bullpen.data.SqlState;
 import io.bullpen.environment.log.LogPartition;
+import io.bullpen.session.read.ResultWriters;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +77,30 @@ class ChangedResultsTest extends SessionFixture {
                 List.of(new CatalogChange.RemoveDataflow(getDataflow("q").id())));
         assertThat(queryRows("FETCH c", "bid", "ask")).containsExactly("1|2");
         assertThatThrownBy(() -> queryRows("FETCH c")).hasMessageContaining("has been dropped");
+    }
+
+    @Test
+    void awaitsTheResumptionOfAnIsolatedQuery() throws InterruptedException {
+        subscribeToAvroQuery();
+        QueryEntry entry = control.catalog.queries().firstEntry().getValue();
+        ResultWriters writers = new ResultWriters(control, entry, "");
+        String reason = QueryFailure.formatIsolationReason("it is slow");
+        control.applyChanges(List.of(entry.applyEvent(new Event.Interrupt(Long.MIN_VALUE, reason))));
+        assertThat(writers.areFinished()).isTrue();
+
+        control.applyChanges(List.of(new QueryFailure(
+                TOPIC,
+                reason,
+                Long.MIN_VALUE,
+                entry.query().id(),
+                false,
+                List.of(Position.BEGINNING),
+                QueryEntry.NO_END,
+                Collections.emptySortedMap(),
+                false,
+                false,
+                List.of())));
+        assertThat(writers.areFinished()).isFalse();
     }
 
     @Test

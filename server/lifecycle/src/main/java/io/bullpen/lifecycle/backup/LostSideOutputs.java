@@ -6,13 +6,15 @@ import io.bullpen.catalog.DataflowEntry;
 import io.bullpen.catalog.Merge;
 import io.bullpen.catalog.SourceGap;
 import io.bullpen.catalog.SourcePoint;
+import io.bullpen.environment.log.OffsetRange;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The late and rejected records that precede the checkpoints of a backup, and that a restored cluster does not write again. */
+/** The late and rejected records that were written before a backup, and that a restored cluster does not write again. */
 final class LostSideOutputs {
     private LostSideOutputs() {}
 
@@ -24,15 +26,22 @@ final class LostSideOutputs {
                         .flatMap(checkpoint ->
                                 dataflow.getInput(table).selectPoints(checkpoint.replayPoints()).stream()))
                 .toList();
-        if (points.stream()
-                .allMatch(point -> point.counts().late() + point.counts().rejected() == 0)) {
+        // A dataflow skips the records that a removed one has written, which can lie beyond its checkpoint.
+        Map<Integer, List<OffsetRange>> written = catalog.getStream(table).committedSideOutputs();
+        if (written.isEmpty()
+                && points.stream()
+                        .allMatch(
+                                point -> point.counts().late() + point.counts().rejected() == 0)) {
             return Optional.empty();
         }
         List<Long> offsets = IntStream.range(0, catalog.getStream(table).partitionCount())
-                .mapToObj(partition -> points.stream()
-                        .filter(point -> point.partition() == partition)
-                        .mapToLong(SourcePoint::offset)
-                        .reduce(0, Math::max))
+                .mapToObj(partition -> Stream.concat(
+                                points.stream()
+                                        .filter(point -> point.partition() == partition)
+                                        .map(SourcePoint::offset),
+                                written.getOrDefault(partition, List.of()).stream()
+                                        .map(OffsetRange::end))
+                        .reduce(0L, Math::max))
                 .toList();
         return Optional.of(SourceGap.ofSideOutputs(table, "the cluster was restored from a backup", offsets));
     }

@@ -20,9 +20,13 @@ import java.util.stream.Stream;
 
 /** The definitions that write the result topic of {@code entry}: those that it replaced, itself and its replacements. */
 public record ResultWriters(ClusterControl control, QueryEntry entry, String topicId) {
-    /** Returns true if the query is dropped and its last rows are committed. */
+    /** Returns true if the last rows of the query are committed, and it is dropped or only a statement can resume it. */
     public boolean areFinished() {
-        return listWriters().allMatch(this::isFinished);
+        Catalog catalog = control.getCatalog();
+        return listWriters(catalog)
+                .allMatch(writer -> isFinished(writer)
+                        && !(writer.isSuspended()
+                                && (catalog.findIsolation(writer).isPresent() || catalog.awaitsReplicas(writer))));
     }
 
     /** Returns true if the query is dropped, also if a new one has its name. */
@@ -131,7 +135,11 @@ public record ResultWriters(ClusterControl control, QueryEntry entry, String top
     }
 
     private Stream<QueryEntry> listWriters() {
-        return control.getCatalog().queries().values().stream()
+        return listWriters(control.getCatalog());
+    }
+
+    private Stream<QueryEntry> listWriters(Catalog catalog) {
+        return catalog.queries().values().stream()
                 .filter(writer -> writer.topic().equals(entry.topic()));
     }
 
