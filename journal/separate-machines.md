@@ -174,3 +174,35 @@ These were written before the runs. Each needs separate networks, separate compi
 2. Do 200 one-core workers recover from their start once a backlog stops the remedies for slow workers? What do their first seconds and their warm steps wait for?
 3. Is a produce request to a delayed broker slow because of the sockets' windows, or because of its round trips?
 4. On the release's code, do the main job and mix 42864 hold 2 s for ten minutes?
+
+## Third round: 200 one-core workers
+
+Each column is one run of the main job at 2M events/s from the first record, with default options, 18 or 20 brokers and three clients. The second round's run had a worst p99 of 69 s.
+
+| | first attempt | second attempt |
+| --- | --- | --- |
+| changes | 1 to 3 below | 1 to 7 |
+| workers | two groups of queries with 98 each, no standby | 64 active, 64 standby |
+| p99 of the first intervals of 3 s | 1.8, 2.3, 7.9, 9.9 s | 1.9, 2.7, 2.7, 1.6 s |
+| later intervals | up to 48 s; 2.4 to 4.7 s after 100 s | 1.1 to 1.7 s until 35 s, then 0.8 to 1.3 s |
+| restarts under load | 3 | 0 |
+| a stage takes the median task; the slowest, ms | 3 to 12; 50 to 300 | 1 to 7; 15 to 55 |
+| verified | no | by one of the three clients; the others were stopped |
+
+**I had blamed the remedies, and they were the smaller part.** With higher thresholds the first attempt still missed, because the same three workers finished last in almost every stage, at ten times the median.
+Their machines had 36 to 55% of the median speed. On one core that compounds: the compiler gets less time too, so the code stays slow. The warm-up had shown them. Most workers finished it in 22 to 45 s, and those three did 3 to 60% of it in 60 s.
+
+| | change | evidence |
+| --- | --- | --- |
+| 1 | The first graph is built when the task starts | On one local core, building it took 0.7 s of the first step. |
+| 2 | The warm-up alternates with a plan that has split keys, and has NULLs | A local profile had 187 deoptimizations in the first 14 s, and a first split of 1.1 s. The gain was not measured alone. |
+| 3 | With over 32 tasks, a worker is degraded below 30% of the median or 0.5 s of extra round trip, and a backlog stops takeovers that no failure requires | 3 restarts, where the second round had 20 generations |
+| 4 | Tasks go to the workers with the highest speed over 10 s, and a dataflow without records moves there once, 15 s into its warm-up | the slowest task's time in the table |
+| 5 | One-core workers do not double the first size | 128 shards exceed a group's 64, so the queries formed two groups, which used every worker, the slowest included |
+| 6 | A split stays for 0.25 s per task | One group changed its plan 11 times in 95 s. |
+| 7 | A node with over 16 links probes a late peer with one connection instead of three | Each probe is a TLS handshake. One slow worker had 220 abandoned ones, and did 3% of its warm-up. |
+
+Changes 4 to 7 ran only together.
+
+**Ten slowed workers miss by far.** From 94 s of the second attempt, every twentieth worker was stopped for 270 ms of every 300. Both copies had some of them, so a third had to restore and replay. It took over after 16 s,
+latency peaked at 15.4 s, and it was back under 1.3 s after 22 s. Holding 1.5 s there needs replicas of single tasks in a grid.
