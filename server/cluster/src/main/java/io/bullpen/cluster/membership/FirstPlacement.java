@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves a new dataflow with many tasks once, to the workers that were fastest in their warm-up. Every step waits for the slowest task,
- * and an idle machine does not show its speed. Until the first record, the move delays nothing. See {@code journal/separate-machines.md}.
+ * Moves a new dataflow with many tasks to the workers that are fastest in their warm-up. Every step waits for the slowest task, and an
+ * idle machine does not show its speed. Until the first record, a restart delays nothing. See {@code journal/separate-machines.md}.
  */
 final class FirstPlacement {
     private static final Logger LOGGER = LoggerFactory.getLogger(FirstPlacement.class);
@@ -34,20 +34,23 @@ final class FirstPlacement {
         this.clock = clock;
     }
 
-    /** Returns true, at most once, if the caller must replace {@code active}. */
-    boolean pollRevision(DataflowEntry dataflow, Generation active, ClusterStatus status, SlotAllocator allocator) {
+    /** Returns true while no planned move should begin, because {@link #pollRevision} is about to make it. */
+    boolean isMeasuring(DataflowEntry dataflow, Generation active, ClusterStatus status) {
         dueMillis = Math.min(dueMillis, clock.getElapsedMillis() + MEASUREMENT_MILLIS);
-        if (phase != Phase.MEASURING || clock.getElapsedMillis() < dueMillis || !status.isRunning(dataflow)) {
+        return clock.getElapsedMillis() < dueMillis && isFreeToMove(dataflow, active, status);
+    }
+
+    /** Returns true if the caller must replace {@code active}: once for faster workers, and whenever it has to move anyway. */
+    boolean pollRevision(DataflowEntry dataflow, Generation active, ClusterStatus status, SlotAllocator allocator) {
+        if (clock.getElapsedMillis() < dueMillis || !status.isRunning(dataflow)) {
             return false;
         }
         Set<String> workerIds = active.listWorkerIds();
-        boolean moves = dataflow.primary()
-                && workerIds.size() > SpeedComparison.MAX_FEW_TASKS
-                && active.recovery().checkpoint().countTasks() == 0
-                && status.listTasks(dataflow).stream()
-                        .allMatch(task -> task.countUnreadRecords() == 0
-                                && task.metrics().getOrDefault(TaskMetric.ACCEPTED_RECORDS, 0L) == 0)
-                && allocator.chooseFirstSlots().stream().anyMatch(slot -> !workerIds.contains(slot.workerId()));
+        boolean moves = isFreeToMove(dataflow, active, status)
+                && (!allocator.isWellPlaced(active)
+                        || (phase == Phase.MEASURING
+                                && allocator.chooseFirstSlots().stream()
+                                        .anyMatch(slot -> !workerIds.contains(slot.workerId()))));
         if (moves) {
             LOGGER.info("Moving dataflow {} to the fastest workers", dataflow.id());
         }
@@ -62,5 +65,14 @@ final class FirstPlacement {
         }
         phase = Phase.FINISHED;
         return allocator.chooseFirstSlots();
+    }
+
+    private static boolean isFreeToMove(DataflowEntry dataflow, Generation active, ClusterStatus status) {
+        return dataflow.primary()
+                && active.tasks().size() > SpeedComparison.MAX_FEW_TASKS
+                && active.recovery().checkpoint().countTasks() == 0
+                && status.listTasks(dataflow).stream()
+                        .allMatch(task -> task.countUnreadRecords() == 0
+                                && task.metrics().getOrDefault(TaskMetric.ACCEPTED_RECORDS, 0L) == 0);
     }
 }

@@ -226,6 +226,9 @@ final class ManagedDataflow {
             backoff.onRunning(checkpointed, term.getElapsedMillis());
         }
         SlotAllocator slots = allocator.get();
+        if (firstPlacement.isMeasuring(dataflow, active, status)) {
+            return List.of();
+        }
         if (firstPlacement.pollRevision(dataflow, active, status, slots)) {
             return proposeGeneration(dataflow, RestartPolicy.Restart.UNCHANGED);
         }

@@ -34,6 +34,8 @@ final class SlotAllocator {
     private static final int MAX_SHARDS_PER_THREAD = 2;
     /** The shards per thread of the busiest worker, divided by their mean. */
     private static final double MAX_IMBALANCE = 1.25;
+    /** The growth of its threads for which a dataflow with many tasks moves, while there are too few for its demand. */
+    private static final double MIN_GROWTH = 1.1;
 
     private final DataflowEntry dataflow;
     private final List<Generation.TaskSlot> workers;
@@ -58,9 +60,10 @@ final class SlotAllocator {
                 .orElse(null);
         int demand = dataflow.error() == null ? catalog.getTaskDemand(dataflow) : 0;
         boolean automatic = catalog.findParallelism(dataflow).isEmpty();
-        threadCount = automatic
+        int availableCount = automatic
                 ? fitToWorkers(demand, findMinThreadCount(catalog, demand), computeThreadShare(catalog))
                 : Math.min(demand, usableThreadCount);
+        threadCount = availableCount < demand ? avoidSmallGrowth(availableCount) : availableCount;
         int previousCount = dataflow.proposeGeneration().countShards();
         boolean lacksThreads =
                 threadCount == usableThreadCount && threadCount < demand && (automatic || previousCount <= demand);
@@ -187,6 +190,18 @@ final class SlotAllocator {
 
     int getMaxCopyCount() {
         return Objects.requireNonNullElse(replicaCount, AUTO_REPLICA_COUNT);
+    }
+
+    /** Among many workers, some come and go, and each change of the shard count moves all state. */
+    private int avoidSmallGrowth(int availableCount) {
+        Generation current = dataflow.generation();
+        return current != null
+                        && current.active()
+                        && current.tasks().size() > SpeedComparison.MAX_FEW_TASKS
+                        && current.tasks().stream().allMatch(this::isUsable)
+                        && availableCount < MIN_GROWTH * current.countShards()
+                ? Math.min(availableCount, current.countShards())
+                : availableCount;
     }
 
     /** Returns what the other groups on the same streams leave of the threads, and at least an equal part. */

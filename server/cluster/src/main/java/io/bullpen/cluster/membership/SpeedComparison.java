@@ -46,11 +46,16 @@ final class SpeedComparison {
         boolean hasManyTasks = assigned.stream()
                 .flatMap(member -> member.getHeartbeat().tasks().stream())
                 .anyMatch(task -> task.taskIndex() >= MAX_FEW_TASKS);
+        double medianSustainedSpeed = hasManyTasks ? findUpperMedian(running, WorkerSpeed::getSustainedSpeed) : 0;
         for (Member member : running) {
             WorkerSpeed speed = member.getSpeed();
             boolean wasSlow = speed.isSlow();
             boolean wasDegraded = speed.isDegraded();
             speed.compareWithMedian(medianSpeed, medianRoundTripMillis, hasManyTasks);
+            // Such a worker would not finish its warm-up, and would then be many times slower than its machine is.
+            if (member.isWarmingWithoutRecords()) {
+                speed.judgeWarmUp(medianSustainedSpeed);
+            }
             if (speed.isDegraded() && !wasDegraded) {
                 LOGGER.debug(
                         "Worker {} is degraded: it {}",

@@ -51,7 +51,8 @@ final class WorkerSpeed {
     /** The rate at which a healthy worker's earlier episodes are forgotten. */
     private static final double DEGRADED_DECAY = 1.0 / 50;
 
-    private static final ExponentialBackoff PROBATION = new ExponentialBackoff(10_000, 6);
+    private static final int MAX_PROBATION_DOUBLINGS = 6;
+    private static final ExponentialBackoff PROBATION = new ExponentialBackoff(10_000, MAX_PROBATION_DOUBLINGS);
     private static final int RELAPSE_MEMORY_MILLIS = 1_800_000;
     private static final double AVERAGING_MILLIS = 2000;
     private static final double SUSTAINED_AVERAGING_MILLIS = 10_000;
@@ -102,6 +103,16 @@ final class WorkerSpeed {
             double weight =
                     sustainedSpeed == 0 ? 0 : Math.exp(-sample.elapsedMicros() / 1e3 / SUSTAINED_AVERAGING_MILLIS);
             sustainedSpeed = weight * sustainedSpeed + (1 - weight) * sample.computeSpeed();
+        }
+    }
+
+    /** Makes the worker slow, with the longest probation, if it warms up at a much lower speed than {@code medianSpeed}. */
+    void judgeWarmUp(double medianSpeed) {
+        if (!slow && sustainedSpeed > 0 && sustainedSpeed < MAX_SLOW_SPEED * medianSpeed) {
+            slow = true;
+            relapseCount = MAX_PROBATION_DOUBLINGS;
+            lastSlowMillis = clock.getElapsedMillis();
+            lowestSpeed = sustainedSpeed / medianSpeed;
         }
     }
 

@@ -44,6 +44,22 @@ class ManyWorkersTest extends ClusterFixture implements ClusterInternals {
         assertOutputEqualsReference();
     }
 
+    @Test
+    void growsOnlyForATenthMoreThreadsWhileItLacksWorkers() {
+        startQuery();
+        execute("ALTER TABLE events SET ('parallelism' = '100')");
+        runFeed(12_000);
+        assertThat(getGeneration().countShards()).isEqualTo(WORKER_COUNT);
+
+        cluster.startWorker("added", 6);
+        runFeed(8000);
+        assertThat(getGeneration().countShards()).isEqualTo(WORKER_COUNT);
+        cluster.startWorker("last", 1);
+        runFeed(12_000);
+        assertThat(getGeneration().countShards()).isEqualTo(WORKER_COUNT + 7);
+        assertOutputEqualsReference();
+    }
+
     /** Returns the sorted IDs of the first generation's workers. */
     private List<String> startQuery() {
         startClusterWithoutQuery("off");
