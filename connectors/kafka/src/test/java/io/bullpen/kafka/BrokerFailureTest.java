@@ -1,5 +1,7 @@
 package io.bullpen.kafka;
 
+import java.math.BigInteger;
+import java.util.Random;
 import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -113,6 +115,41 @@ class BrokerFailureTest {
             assertThat(cluster.log.fenceWriters(List.of("writer"), List.of("healthy", "single")))
                     .as("fencing beside a partition without a leader")
                     .succeedsWithin(Duration.ofSeconds(15));
+        }
+    }
+
+    /** The topic's limit divides each commit into more batches than one round has. */
+    @Test
+    void commitsManyBatchesOfAPartitionExactlyOnceWhileItsLeaderMoves() throws Exception {
+        try (BrokerCluster cluster = new BrokerCluster(BrokerSettings.forLoopback(directory, 3))) {
+            try (var admin = cluster.openAdmin()) {
+                var topic = new NewTopic("batched", 3, (short) 3).configs(Map.of("max.message.bytes", "2000"));
+                admin.createTopics(List.of(topic)).all().get();
+            }
+            cluster.awaitMetadata();
+            List<LogPartition> partitions = Stream.of(0, 1, 2)
+                    .map(index -> new LogPartition("batched", index))
+                    .toList();
+            LogWriter writer = cluster.log.openWriter("batching").join();
+            var restarts = CompletableFuture.runAsync(() -> {
+                for (int id = 0; id < 3; id++) {
+                    cluster.stopBroker(id);
+                    cluster.startBroker(id);
+                }
+            });
+            Random random = new Random(1);
+            List<String> expected = new ArrayList<>();
+            while (!restarts.isDone()) {
+                List<String> values = Stream.generate(() -> new BigInteger(2000, random).toString(36))
+                        .limit(5 + random.nextInt(40))
+                        .toList();
+                expected.addAll(values);
+                writer.commit(encodeForEach(partitions, values)).join();
+            }
+            restarts.join();
+
+            assertThat(expected).isNotEmpty();
+            partitions.forEach(partition -> assertThat(cluster.readValues(partition)).isEqualTo(expected));
         }
     }
 
