@@ -21,7 +21,10 @@ import java.util.stream.IntStream;
  */
 public final class KeySplitChooser {
     /** Splitting adds stages, which a smaller gain does not repay. */
-    public static final double MIN_GAIN_TO_SPLIT = 1.1;
+    private static final double MIN_GAIN_TO_SPLIT = 1.1;
+
+    /** Applies while the threads have time to spare. A split also pauses the steps once, and keeps shards from resuming after a failure. */
+    private static final double MIN_GAIN_WITH_HEADROOM = 1.3;
 
     private static final double MIN_GAIN_TO_REPLACE = 1.15;
     /** The gain for which it splits more keys, or the keys of one more exchange. */
@@ -50,8 +53,8 @@ public final class KeySplitChooser {
     }
 
     /**
-     * Returns {@code current}, or the splits that should replace it. {@code readerOfPartition} gives a shard. The first split must
-     * lower the load by the factor {@code minGain}.
+     * Returns {@code current}, or the splits that should replace it. {@code readerOfPartition} gives a shard. With {@code hasHeadroom},
+     * only a large gain justifies the first split.
      */
     public static List<KeySplit> chooseSplits(
             PlanCosts costs,
@@ -59,7 +62,7 @@ public final class KeySplitChooser {
             List<Integer> tasksByShard,
             IntUnaryOperator readerOfPartition,
             List<KeySplit> current,
-            double minGain) {
+            boolean hasHeadroom) {
 
         int taskCount = tasksByShard.size();
         List<SplittableLoad> parts = new ArrayList<>();
@@ -67,7 +70,7 @@ public final class KeySplitChooser {
         costs.routings()
                 .forEach(routing -> parts.add(new RoutingLoad(routing, costs.table(), rows, taskCount, current)));
         return new KeySplitChooser(parts, tasksByShard, costs.evenNanos())
-                .reviseSplits(current, minGain);
+                .reviseSplits(current, hasHeadroom ? MIN_GAIN_WITH_HEADROOM : MIN_GAIN_TO_SPLIT);
     }
 
     /** Below, a list of optional splits has one element for each of {@code parts}. */

@@ -33,7 +33,7 @@ class KeySplitChooserTest {
     private PlanCosts costs;
     private double firstPartitionExcess;
     private int shardsPerTask = 1;
-    private double minGain = KeySplitChooser.MIN_GAIN_TO_SPLIT;
+    private boolean hasHeadroom;
 
     @BeforeEach
     void planFramesBySymbol() throws IOException {
@@ -95,10 +95,10 @@ class KeySplitChooserTest {
 
     @ParameterizedTest
     @CsvSource({"4, 0.2, false", "4, 0.5, true", "64, 0.08, true"})
-    void splitsOnlyForTheRequiredGainButKeepsASplit(int taskCount, double hotShare, boolean expectedSplit) {
+    void splitsOnlyForALargeGainWhileThreadsHaveHeadroom(int taskCount, double hotShare, boolean expectedSplit) {
         List<KeySplit> saturatedSplits = chooseSplits(taskCount, "A", hotShare, List.of());
         assertThat(saturatedSplits).isNotEmpty();
-        minGain = 1.3;
+        hasHeadroom = true;
 
         assertThat(!chooseSplits(taskCount, "A", hotShare, List.of()).isEmpty()).isEqualTo(expectedSplit);
         assertThat(chooseSplits(taskCount, "A", hotShare, saturatedSplits)).isSameAs(saturatedSplits);
@@ -188,7 +188,7 @@ class KeySplitChooserTest {
                         .toList(),
                 partition -> partition,
                 current,
-                minGain);
+                hasHeadroom);
     }
 
     /** Rows that have one value in all their columns. */

@@ -34,12 +34,6 @@ public record PlanAdapter(
     /** The share of a dataflow's threads that may be busy while it has headroom. */
     private static final double MAX_LIGHT_UTILIZATION = 0.5;
 
-    /** Applies with headroom. A split pauses the steps once, and keeps shards from resuming after a failure. */
-    private static final double MIN_GAIN_WITH_HEADROOM = 1.3;
-
-    /** Applies with headroom while the costs are those of a table's first sample, which has few rows. */
-    private static final double MIN_PROVISIONAL_GAIN = 2;
-
     public void start() {
         term.repeatWithDelay(POLL_MILLIS, this::adaptNextDataflow);
     }
@@ -83,6 +77,9 @@ public record PlanAdapter(
             return current;
         }
         int shardCount = generation.countShards();
+        double busyThreads = control.getStatus().listTasks(dataflow).stream()
+                .mapToDouble(task -> task.performance().busyThreads())
+                .sum();
         StreamEntry stream = control.getStatistics().findBusiestStream(catalog, dataflow);
         return samples.findRecentRows(dataflow.id(), stream.table())
                 .filter(rows -> KeySplitChooser.hasEnoughSamples(rows, shardCount))
@@ -96,18 +93,8 @@ public record PlanAdapter(
                                         .toList(),
                                 partition -> stream.getReaderShard(partition, shardCount),
                                 current,
-                                chooseMinGain(dataflow, shardCount))))
+                                busyThreads <= MAX_LIGHT_UTILIZATION * shardCount)))
                 .orElse(current);
-    }
-
-    private double chooseMinGain(DataflowEntry dataflow, int shardCount) {
-        double busyThreads = control.getStatus().listTasks(dataflow).stream()
-                .mapToDouble(task -> task.performance().busyThreads())
-                .sum();
-        if (busyThreads > MAX_LIGHT_UTILIZATION * shardCount) {
-            return KeySplitChooser.MIN_GAIN_TO_SPLIT;
-        }
-        return costCache.hasProvisionalCosts(dataflow) ? MIN_PROVISIONAL_GAIN : MIN_GAIN_WITH_HEADROOM;
     }
 
     private CompletableFuture<Catalog> recordSplits(int dataflowId, List<KeySplit> splits) {

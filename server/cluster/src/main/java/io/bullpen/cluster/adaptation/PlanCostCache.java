@@ -31,9 +31,6 @@ public final class PlanCostCache {
 
     private static final int MAX_AGE_MILLIS = 60_000;
 
-    /** The costs of the first sample last until the second one has been published. */
-    private static final int PROVISIONAL_AGE_MILLIS = 12_000;
-
     private final ClusterControl control;
     private final Scope term;
     private final Executor planningThread;
@@ -46,7 +43,6 @@ public final class PlanCostCache {
         PlanCosts costs;
 
         boolean sampled;
-        boolean provisional;
         long earliestRefreshMillis = Long.MIN_VALUE;
         long latestRefreshMillis = Long.MIN_VALUE;
     }
@@ -77,7 +73,6 @@ public final class PlanCostCache {
                     CompletableFuture.supplyAsync(() -> estimateCosts(catalog, dataflow, queries), planningThread),
                     estimate -> {
                         entry.costs = estimate.costs();
-                        entry.provisional = estimate.sampled() && !entry.sampled;
                         entry.sampled = estimate.sampled();
                         scheduleRefresh(entry);
                     },
@@ -97,12 +92,6 @@ public final class PlanCostCache {
                         !missesSample(catalog, dataflow, Objects.requireNonNull(entriesByDataflow.get(dataflow.id()))));
     }
 
-    /** Returns true if the costs of {@code dataflow} are the first that a sample has given. */
-    boolean hasProvisionalCosts(DataflowEntry dataflow) {
-        Entry entry = entriesByDataflow.get(dataflow.id());
-        return entry != null && entry.provisional;
-    }
-
     private boolean missesSample(Catalog catalog, DataflowEntry dataflow, Entry entry) {
         return !entry.sampled && hasSample(catalog, dataflow);
     }
@@ -114,7 +103,7 @@ public final class PlanCostCache {
 
     private void scheduleRefresh(Entry entry) {
         entry.earliestRefreshMillis = term.getElapsedMillis() + MIN_AGE_MILLIS;
-        entry.latestRefreshMillis = term.getElapsedMillis() + (entry.provisional ? PROVISIONAL_AGE_MILLIS : MAX_AGE_MILLIS);
+        entry.latestRefreshMillis = term.getElapsedMillis() + MAX_AGE_MILLIS;
     }
 
     private Estimate estimateCosts(Catalog catalog, DataflowEntry dataflow, List<StandingQuery> queries) {

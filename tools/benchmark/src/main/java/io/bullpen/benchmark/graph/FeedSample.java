@@ -80,7 +80,7 @@ record FeedSample(int taskCount, SampleWindow window, StreamStatistics statistic
                         .toList(),
                 partition -> GraphTasks.getReaderTask(partition, taskCount),
                 List.of(),
-                KeySplitChooser.MIN_GAIN_TO_SPLIT));
+                /* hasHeadroom= */ false));
     }
 
     static ByteWriter[] createPartitions() {
