@@ -33,6 +33,9 @@ public final class SampleWindow implements RecentRows {
     private final Deque<SampledRow> rows = new ArrayDeque<>();
     private SampleInterval openInterval;
 
+    /** The leading {@code rows} that are from the first interval, in which only some readers may have reported. */
+    private int firstRowCount;
+
     // The leader asks several times per interval, so these are kept until the next one closes.
     private final Map<Integer, FrequentItemsSketch<Optional<Object>>> mergedSketches = new HashMap<>();
     private @Nullable Map<Integer, Double> partitionShares;
@@ -61,7 +64,10 @@ public final class SampleWindow implements RecentRows {
         mergedSketches.clear();
         partitionShares = null;
         recentIntervals.addLast(openInterval);
-        rows.addAll(openInterval.listRows());
+        List<SampledRow> addedRows = openInterval.listRows();
+        firstRowCount = rows.isEmpty() ? addedRows.size() : firstRowCount;
+        rows.addAll(addedRows);
+        firstRowCount = Math.max(0, firstRowCount - Math.max(0, rows.size() - StreamSample.TARGET_ROW_COUNT));
         retainLast(recentIntervals, RECENT_INTERVAL_COUNT);
         retainLast(rows, StreamSample.TARGET_ROW_COUNT);
         openInterval = new SampleInterval(table.columns().size());
@@ -111,10 +117,12 @@ public final class SampleWindow implements RecentRows {
     @Override
     public Map<Integer, Double> findPartitionShares() {
         if (partitionShares == null) {
+            int skippedCount = rows.size() >= 2 * firstRowCount ? firstRowCount : 0;
             partitionShares = Collections.unmodifiableMap(rows.stream()
+                    .skip(skippedCount)
                     .collect(Collectors.groupingBy(
                             row -> Position.getPartition(row.sequence()),
-                            Collectors.summingDouble(_ -> 1.0 / rows.size()))));
+                            Collectors.summingDouble(_ -> 1.0 / (rows.size() - skippedCount)))));
         }
         return partitionShares;
     }

@@ -43,6 +43,18 @@ class SampleWindowTest {
     }
 
     @Test
+    void omitsTheFirstIntervalFromThePartitionSharesOnceItHasALargerOne() {
+        window.addReport(first.readSecond(10_000, _ -> "a"));
+        window.closeInterval();
+        assertThat(window.findPartitionShares()).containsOnlyKeys(0);
+
+        window.addReport(first.readSecond(10_000, _ -> "a"));
+        window.addReport(second.readSecond(10_000, _ -> "a"));
+        window.closeInterval();
+        assertThat(window.findPartitionShares().get(0)).isCloseTo(0.5, within(0.05));
+    }
+
+    @Test
     void reportsNullAsFrequentValue() {
         window.addReport(first.readSecond(100, _ -> "a"));
         window.closeInterval();

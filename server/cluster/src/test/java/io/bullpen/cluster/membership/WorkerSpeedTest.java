@@ -31,6 +31,19 @@ class WorkerSpeedTest extends MembershipFixture {
                 .isEqualTo(expectedDegraded);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0.5, true", "0.6, false"})
+    void keepsAWorkerThatWarmsUpSlowlyOutForMinutes(double relativeSpeed, boolean expectedSlow) {
+        WorkerSpeed speed = new WorkerSpeed(term);
+        speed.addSustainedSample(BUSY);
+        speed.judgeWarmUp(BUSY.computeSpeed() / relativeSpeed);
+
+        simulator.runFor(300_000);
+        speed.addSample(BUSY);
+        speed.compareWithMedian(BUSY.computeSpeed(), 0, /* hasManyTasks= */ true);
+        assertThat(speed.isSlow()).isEqualTo(expectedSlow);
+    }
+
     private void sendSample(String worker, CpuSample sample) {
         NodeMessage.Heartbeat heartbeat =
                 createHeartbeat(worker, 1, /* draining= */ false, /* warming= */ false, sample, List.of());
