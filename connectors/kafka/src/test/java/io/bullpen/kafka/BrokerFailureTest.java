@@ -1,7 +1,5 @@
 package io.bullpen.kafka;
 
-import java.math.BigInteger;
-import java.util.Random;
 import static io.bullpen.kafka.BrokerCluster.assertFails;
 import static io.bullpen.kafka.TestRecord.encodeValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +17,7 @@ import io.bullpen.environment.log.RecordChunk;
 import io.bullpen.expectation.ExpectedFailure;
 import io.bullpen.kafka.client.RetryPolicy;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -149,7 +149,8 @@ class BrokerFailureTest {
             restarts.join();
 
             assertThat(expected).isNotEmpty();
-            partitions.forEach(partition -> assertThat(cluster.readValues(partition)).isEqualTo(expected));
+            partitions.forEach(
+                    partition -> assertThat(cluster.readValues(partition)).isEqualTo(expected));
         }
     }
 

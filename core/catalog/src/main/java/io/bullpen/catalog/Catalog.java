@@ -208,7 +208,11 @@ public record Catalog(
 
     /** Returns the number of tasks that each copy of {@code dataflow} should have, if there are that many threads. */
     public int getTaskDemand(DataflowEntry dataflow) {
-        return findParallelism(dataflow).orElse(getAutomaticTaskDemand(dataflow));
+        int automaticCount = getAutomaticTaskDemand(dataflow);
+        // A pass for side outputs only reads, and starts during a backlog, when the workers have least to spare.
+        return findParallelism(dataflow)
+                .map(count -> dataflow.isSideOutputPass() ? Math.min(count, automaticCount) : count)
+                .orElse(automaticCount);
     }
 
     /** Returns the largest number that a stream of {@code dataflow} has as its {@code 'parallelism'}. */

@@ -277,8 +277,7 @@ public final class BatchSender {
             pending.remove(partition);
         }
         nextSequences.put(
-                partition,
-                DefaultRecordBatch.incrementSequence(nextSequences.getOrDefault(partition, 0), recordCount));
+                partition, DefaultRecordBatch.incrementSequence(nextSequences.getOrDefault(partition, 0), recordCount));
         offsets.merge(
                 partition,
                 new OffsetRange(baseOffset, baseOffset + recordCount),
