@@ -55,7 +55,7 @@ The figures are relative to the default in the same round, with equal checksums.
 | 8,192 rows | +3% | | |
 | 16,384 rows | 1,870 to 2,070 ns | 555 to 630 ns | yes |
 | 32,768 rows | -1% | | no |
-| consumers ordered by kind and key (PROTOTYPE, removed by REMOVAL) | +1% | | no |
+| consumers ordered by kind and key (88c742aa, removed by a73b77d3) | +1% | | no |
 | also by the columns of their arguments and filters | -1% | | no |
 | `-XX:MaxVectorSize=32` | +3% | 0% | no |
 | `-XX:+UseCompactObjectHeaders` | +2% | -2% | no |
