@@ -78,7 +78,7 @@ public final class BrokerProperties {
         setProperty("replica.socket.receive.buffer.bytes", -1);
         setProperty(FetchPacer.INTERVAL_PROPERTY, 10);
         // With Kafka's 1 MiB, that interval would limit a partition to 100 MB/s.
-        setProperty("replica.fetch.max.bytes", 8 << 20);
+        setProperty("replica.fetch.max.bytes", 4 << 20);
     }
 
     private void configureDurability(BrokerSettings settings) {

@@ -41,9 +41,6 @@ import org.apache.kafka.common.requests.ProduceResponse;
  * <p>It works in rounds. A round pipelines the next few batches of every partition and waits for all responses. A batch
  * that is not acknowledged is sent again with the same sequence number, together with its successors, and the broker
  * answers a duplicate with the offset of the original.
- *
- * <p>A broker begins no request of a connection until it has answered the previous one. So in a transaction, only a partition's last
- * batch of a round waits for the replicas. It confirms the earlier ones too, because the broker accepts it only after them.
  */
 public final class BatchSender {
     /** A broker recognizes duplicates among this many of a producer's latest batches in a partition. */
@@ -63,15 +60,11 @@ public final class BatchSender {
     private static final int APPEND_BYTES = 2 << 10;
 
     private static final short ALL_REPLICAS = -1;
-    private static final short LEADER_ONLY = 1;
 
     private final BrokerSession session;
     private final ProducerIdentity producer;
     private final ObjIntConsumer<String> sizeListener;
     private final Map<LogPartition, Integer> nextSequences = new HashMap<>();
-
-    /** False outside a transaction, where a broker can forget the sequence numbers, and after any error. */
-    private boolean defersReplication;
 
     private record Delivery(LogPartition partition, Uuid topicId, OutgoingBatch batch, int sequence) {}
 
@@ -81,7 +74,6 @@ public final class BatchSender {
         final int connectionIndex;
         final List<Delivery> deliveries = new ArrayList<>();
         int byteCount;
-        boolean awaitsReplicas;
 
         Request(Node broker, int connectionIndex) {
             this.connectionIndex = connectionIndex;
@@ -98,7 +90,6 @@ public final class BatchSender {
         this.sizeListener = sizeListener;
         this.session = session;
         this.producer = producer;
-        defersReplication = producer.transactionalId() != null;
     }
 
     /** Empties {@code pending}, and returns the offsets that each partition's batches span. */
@@ -116,36 +107,22 @@ public final class BatchSender {
         session.getClient().executeCalls(calls);
         // Only a partition's first failure has a meaning: it makes the following batches fail as out of order.
         Set<LogPartition> failedPartitions = new HashSet<>();
-        Map<LogPartition, List<Long>> unconfirmedOffsets = new HashMap<>();
         List<RetriableException> failures = new ArrayList<>();
         Iterator<BrokerCall> nextCalls = calls.iterator();
         LogException.collectRefusals(requests, request -> {
             BrokerCall call = nextCalls.next();
             LogException.collectRefusals(request.deliveries, delivery -> {
-                LogPartition partition = delivery.partition();
-                if (!failedPartitions.add(partition)) {
-                    return;
-                }
                 try {
-                    PartitionProduceResponse response = findResponse(call, delivery);
-                    List<Long> baseOffsets = unconfirmedOffsets.computeIfAbsent(partition, _ -> new ArrayList<>());
-                    if (response.errorCode() == Errors.NONE.code()) {
-                        failedPartitions.remove(partition);
-                        baseOffsets.add(response.baseOffset());
-                        if (request.awaitsReplicas) {
-                            baseOffsets.forEach(offset -> confirmBatch(partition, offset, pending, offsets));
-                            baseOffsets.clear();
-                        }
-                    } else if (request.awaitsReplicas && baseOffsets.isEmpty()) {
-                        handleError(delivery, response, Objects.requireNonNull(pending.get(partition)));
+                    if (!failedPartitions.contains(delivery.partition())
+                            && !tryAcknowledge(delivery, findResponse(call, delivery), pending, offsets)) {
+                        failedPartitions.add(delivery.partition());
                     }
                 } catch (RetriableException e) {
+                    failedPartitions.add(delivery.partition());
                     failures.add(e);
                 }
             });
         });
-        // An error after unconfirmed batches may only mean that those are lost. The next round shows its cause.
-        defersReplication &= failedPartitions.isEmpty();
         if (!failures.isEmpty()) {
             throw failures.getFirst();
         }
@@ -178,7 +155,6 @@ public final class BatchSender {
             }
             requestsByConnection.values().forEach(all::addAll);
         }
-        all.removeIf(request -> request.deliveries.isEmpty());
         return all;
     }
 
@@ -190,9 +166,8 @@ public final class BatchSender {
         int batchCount = nextSequences.containsKey(partition) ? Math.min(batches.size(), MAX_BATCHES_IN_FLIGHT) : 1;
         int sequence = nextSequences.getOrDefault(partition, 0);
         Iterator<OutgoingBatch> iterator = batches.iterator();
-        // The last batches of all partitions share a request.
-        for (int index = MAX_BATCHES_IN_FLIGHT - batchCount; batchCount > 0; index++) {
-            while (index >= requests.size()) {
+        for (int index = 0; batchCount > 0; index++) {
+            if (index == requests.size()) {
                 requests.add(new Request(leader.broker(), connectionIndex));
             }
             Request request = requests.get(index);
@@ -202,14 +177,13 @@ public final class BatchSender {
                 request.byteCount += batch.buffer().limit();
                 sequence = DefaultRecordBatch.incrementSequence(sequence, batch.recordCount());
                 batchCount--;
-                request.awaitsReplicas |= batchCount == 0 || !defersReplication;
             }
         }
     }
 
     private BrokerCall buildCall(Request request) {
         ProduceRequestData data = new ProduceRequestData()
-                .setAcks(request.awaitsReplicas ? ALL_REPLICAS : LEADER_ONLY)
+                .setAcks(ALL_REPLICAS)
                 .setTimeoutMs(BrokerClient.REQUEST_TIMEOUT_MILLIS)
                 .setTransactionalId(producer.transactionalId());
         for (Delivery delivery : request.deliveries) {
@@ -243,9 +217,14 @@ public final class BatchSender {
         throw new IllegalStateException("the produce response omits partition " + delivery.partition());
     }
 
-    /** Splits the first of {@code batches} if it was too large, and throws for any other error. */
-    private void handleError(Delivery delivery, PartitionProduceResponse response, Deque<OutgoingBatch> batches) {
+    /** Returns false if the batch was too large and has been split, and throws for any other error. */
+    private boolean tryAcknowledge(
+            Delivery delivery,
+            PartitionProduceResponse response,
+            Map<LogPartition, Deque<OutgoingBatch>> pending,
+            Map<LogPartition, OffsetRange> offsets) {
         LogPartition partition = delivery.partition();
+        Deque<OutgoingBatch> batches = Objects.requireNonNull(pending.get(partition));
         Errors error = Errors.forCode(response.errorCode());
         // The limit applies after the broker has converted the batch to the topic's codec, so only it knows the size.
         if ((error == Errors.MESSAGE_TOO_LARGE || error == Errors.RECORD_LIST_TOO_LARGE)
@@ -253,34 +232,28 @@ public final class BatchSender {
             OutgoingBatch.Halves halves = batches.remove().splitRecords();
             halves.batches().reversed().forEach(batches::addFirst);
             sizeListener.accept(partition.topic(), halves.uncompressedBytes() / 2);
-            return;
+            return false;
         }
-        throw LogErrors.createTopicError(
-                error,
-                partition.topic(),
-                "partition %s refused a batch of %d bytes: %s"
-                        .formatted(
-                                partition,
-                                delivery.batch().buffer().limit(),
-                                Objects.requireNonNullElse(response.errorMessage(), error.message())));
-    }
-
-    /** Removes the first pending batch of {@code partition}, which all replicas have at {@code baseOffset}. */
-    private void confirmBatch(
-            LogPartition partition,
-            long baseOffset,
-            Map<LogPartition, Deque<OutgoingBatch>> pending,
-            Map<LogPartition, OffsetRange> offsets) {
-        Deque<OutgoingBatch> batches = Objects.requireNonNull(pending.get(partition));
+        if (error != Errors.NONE) {
+            throw LogErrors.createTopicError(
+                    error,
+                    partition.topic(),
+                    "partition %s refused a batch of %d bytes: %s"
+                            .formatted(
+                                    partition,
+                                    delivery.batch().buffer().limit(),
+                                    Objects.requireNonNullElse(response.errorMessage(), error.message())));
+        }
+        long baseOffset = response.baseOffset();
         int recordCount = batches.remove().recordCount();
         if (batches.isEmpty()) {
             pending.remove(partition);
         }
-        nextSequences.put(
-                partition, DefaultRecordBatch.incrementSequence(nextSequences.getOrDefault(partition, 0), recordCount));
+        nextSequences.put(partition, DefaultRecordBatch.incrementSequence(delivery.sequence(), recordCount));
         offsets.merge(
                 partition,
                 new OffsetRange(baseOffset, baseOffset + recordCount),
                 (first, last) -> new OffsetRange(first.start(), last.end()));
+        return true;
     }
 }
