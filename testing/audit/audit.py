@@ -304,7 +304,7 @@ class Audit:
             feeds.append(self.start_process(feed.send_trades, options, cluster.kafka, instance, self.cost, stop_feed))
         self.run_faults()
         stop_feed.set()
-        end_time = datetime.fromtimestamp((time.time() + 3) // 2 * 2, UTC)
+        end_time = datetime.fromtimestamp((time.time() + 4) // 2 * 2, UTC)
         for process in feeds:
             process.join()
             assert process.exitcode == 0, "a feed has failed"

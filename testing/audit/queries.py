@@ -204,6 +204,28 @@ def model_bars(trades, find_revision):
             )
 
 
+def model_neighbors(trades, _):
+    trades = trades[trades["venue"] == 0]
+    rows_by_order = defaultdict(list)
+    for time, order_id, quantity in select_columns(trades, "time", "order_id", "quantity"):
+        rows_by_order[order_id].append((time, quantity))
+    for time, order_id, trade_id in select_columns(trades, "time", "order_id", "trade_id"):
+        frame = [quantity for other_time, quantity in rows_by_order[order_id] if -2000 <= other_time - time <= 1000]
+        yield time + 1000, (order_id, time + 1000, trade_id, sum(frame), len(frame))
+
+
+def model_pairs(trades, _):
+    rights_by_order = defaultdict(list)
+    for time, order_id, *row in select_columns(trades[trades["venue"] == 1], "time", "order_id", "trade_id", "price"):
+        rights_by_order[order_id].append((time, *row))
+    lefts = trades[(trades["venue"] == 0) & (trades["quantity"] > 700)]
+    for time, order_id, trade_id, price in select_columns(lefts, "time", "order_id", "trade_id", "price"):
+        rights = rights_by_order.get(order_id, ())
+        matches = [row[1] for row in rights if time - 3000 <= row[0] <= time and row[2] > price]
+        for match in matches or [None]:
+            yield time, (order_id, time, trade_id, match)
+
+
 def format_frame_query(key, call, frame, modulus):
     return (
         f"SELECT {key}, trade_time, trade_id, x, {{revision}} AS revision FROM (SELECT {key}, trade_time, trade_id,"
@@ -247,6 +269,19 @@ DEFINITIONS = {
         " SUM(quantity * {factor}) AS volume, {revision} AS revision"
         " FROM TUMBLE(TABLE trades, DESCRIPTOR(trade_time), INTERVAL '1' SECOND) GROUP BY symbol, window_start, window_end",
         model_bars,
+    ),
+    "neighbors": Definition(
+        "SELECT order_id, trade_time + INTERVAL '1' SECOND AS frame_end, trade_id, SUM(quantity) OVER w AS volume,"
+        " COUNT(*) OVER w AS trade_count FROM trades WHERE venue = 0 WINDOW w AS (PARTITION BY order_id"
+        " ORDER BY trade_time RANGE BETWEEN INTERVAL '2' SECOND PRECEDING AND INTERVAL '1' SECOND FOLLOWING)",
+        model_neighbors,
+    ),
+    "pairs": Definition(
+        "SELECT l.order_id, l.trade_time, l.trade_id, r.trade_id AS match_id"
+        " FROM (SELECT * FROM trades WHERE venue = 0 AND quantity > 700) l LEFT JOIN trades r"
+        " ON l.order_id = r.order_id AND r.venue = 1 AND r.price > l.price"
+        " AND r.trade_time BETWEEN l.trade_time - INTERVAL '3' SECOND AND l.trade_time",
+        model_pairs,
     ),
     # The feed's cost column makes these slow, so that they are isolated, or makes them fail.
     "costly_totals": Definition(TOTALS_SQL.replace("SUM(quantity)", "SUM({delayed})"), model_totals),
