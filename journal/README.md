@@ -141,6 +141,7 @@ of a mechanism, which the documentation only summarizes. [bugs.md](bugs.md) list
 - [The reference and the verifier](reference-and-verifier.md)
 - [What a sample must include](verification-samples.md)
 - [The promise audit](promise-audit.md)
+- [The audit of release 0.4.0](audit-0.4.0.md)
 - [The structure of the code](code-structure.md)
 
 ## Measurements

@@ -400,6 +400,12 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 - N236, seen with simulation seeds 1700000059 at d98f3cb9 and 1800000057 at d03a7eb5: output stalled while one added worker was lost again and again. In the second, the simulation had started two live processes with one name and address, which is corrected. The first was not rerun.
 - N238, seen once on overloaded cores at ba5ccc02: eight result topics stalled for 19 s after a merge was canceled by a graceful stop. The output then recovered.
 - N237, seen with seed -8100050 at d98f3cb9: with several streams, a statement had not ended 120 s after the last fault, following a merge and a suspension.
+  Also with -512099853 at 778d7cf4, and -12299882 and -12299859 at 5ad6d987. In those three a worker may hold at most 1.5 KB of state, and suspensions and merges continue until the timeout.
+- N315, seen on processes at 859f2aba: during the replay after a restore, three costly queries were isolated together with four ordinary ones, as "it and 6 more took 93%". All output was right.
+- N316, seen at 0ceafdda, with all nodes on four overloaded cores: workers counted as slow in turn, and eight dataflows added, removed or activated a standby every few seconds. Statements took up to 57 s. The output was right once the load ended.
+- N317, seen with seed -13099898 at 8f7c9085: after a stall, a task held 24,734 uncommitted bytes, against the simulation's bound of 16,384. Not diagnosed.
+- N318, seen with seed 910000549 at 6804d2e4, and once before: `backup` fails with "the position topic lists only 0 parts of the saved state". The catalog still had the ended version of a dropped query that had been isolated.
+  `BackupWriter.isSuspendedBefore` requires its state, which is presumably deleted first. Nothing is lost.
 - N250, seen twice: 200 one-core workers do not recover from a start at 2M events/s, because slow workers cause restarts. See [separate-machines.md](separate-machines.md#200-one-core-workers).
 - N251, seen in most runs: on four workers of eight threads, the main job splits 32 keys in its first 10 s and joins them again within a minute. Each change delays results by up to 2.5 s on a slow worker.
 - N252, seen: workers that hold a replica of mix 42864 pause for 0.2 to 1.4 s in full collections, and are then replaced as unresponsive.
