@@ -8,13 +8,13 @@ import io.bullpen.state.PageFile;
 import io.bullpen.state.PageFileCodec;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
@@ -40,8 +40,8 @@ final class PageFetcher {
     private final Executor executor;
     private final Map<PageFile, StateFile> storedFiles;
     private final int maxFetchCount;
-    private final Queue<PageFile> recordFiles = new ConcurrentLinkedQueue<>();
-    private final Queue<PageFile> logFiles = new ConcurrentLinkedQueue<>();
+    private final NavigableMap<Integer, PageFile> recordFiles = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Integer, PageFile> logFiles = new ConcurrentSkipListMap<>();
     private final Semaphore readAheadPermits;
     private final Map<PageFile, Object> fetchLocks = new ConcurrentHashMap<>();
 
@@ -57,13 +57,18 @@ final class PageFetcher {
     }
 
     void start() {
-        // Keys and journals come first, and then the newest files, which have the frequent keys.
-        for (PageFile file : List.copyOf(storedFiles.keySet()).reversed().stream()
-                .sorted(Comparator.comparing(file -> !file.isReadAtRestore()))
-                .toList()) {
-            boolean hasOnlyLogs = file.hasOnlyLogs();
-            (hasOnlyLogs ? logFiles : recordFiles).add(file);
-            file.setFetcher(() -> fetchOnDemand(file, hasOnlyLogs));
+        int index = 0;
+        for (PageFile file : storedFiles.keySet()) {
+            int fileIndex = index++;
+            if (file.hasOnlyLogs()) {
+                // Frames read their oldest entries, whose files are first and adjacent.
+                logFiles.put(fileIndex, file);
+                file.setFetcher(() -> fetchOnDemand(file, logFiles.tailMap(fileIndex, false)));
+            } else {
+                // Keys and journals come first, and then the newest files, which have the frequent keys.
+                recordFiles.put((file.isReadAtRestore() ? 0 : storedFiles.size()) - fileIndex, file);
+                file.setFetcher(() -> fetchOnDemand(file, Collections.emptyNavigableMap()));
+            }
         }
         for (int count = maxFetchCount; count > 0; count--) {
             fetchAll(recordFiles, 0);
@@ -72,10 +77,10 @@ final class PageFetcher {
     }
 
     /** A step that needs all files of logs takes no longer than reading them first, because each of its waits advances the others. */
-    private void fetchOnDemand(PageFile file, boolean readsAhead) {
-        for (int count = maxFetchCount; readsAhead && count > 0 && readAheadPermits.tryAcquire(); count--) {
+    private void fetchOnDemand(PageFile file, NavigableMap<Integer, PageFile> nextFiles) {
+        for (int count = maxFetchCount; !nextFiles.isEmpty() && count > 0 && readAheadPermits.tryAcquire(); count--) {
             executor.execute(() -> {
-                tryFetchNextFile(logFiles);
+                tryFetchNextFile(nextFiles);
                 readAheadPermits.release();
             });
         }
@@ -86,7 +91,7 @@ final class PageFetcher {
         }
     }
 
-    private void fetchAll(Queue<PageFile> files, int pauseMillis) {
+    private void fetchAll(NavigableMap<Integer, PageFile> files, int pauseMillis) {
         executor.execute(() -> {
             if (!tryFetchNextFile(files)) {
                 return;
@@ -100,20 +105,21 @@ final class PageFetcher {
     }
 
     /** Returns false if no file is left, or after a failure. Once the store is closed, no file has missing pages. */
-    private boolean tryFetchNextFile(Queue<PageFile> files) {
-        PageFile file = files.poll();
-        while (file != null && !file.hasMissingPages()) {
-            file = files.poll();
+    private boolean tryFetchNextFile(NavigableMap<Integer, PageFile> files) {
+        Map.Entry<Integer, PageFile> entry = files.pollFirstEntry();
+        while (entry != null && !entry.getValue().hasMissingPages()) {
+            entry = files.pollFirstEntry();
         }
-        if (file == null) {
+        if (entry == null) {
             return false;
         }
+        PageFile file = entry.getValue();
         try {
             fetchFile(file);
         } catch (RuntimeException | OutOfMemoryError failure) {
             if (isTransient(failure)) {
                 LOGGER.warn("Will try again: {}", failure.getMessage());
-                files.add(file);
+                files.put(entry.getKey(), file);
                 scope.schedule(RETRY_MILLIS, () -> fetchAll(files, PAUSE_MILLIS));
                 return false;
             }
