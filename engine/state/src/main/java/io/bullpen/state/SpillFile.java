@@ -1,6 +1,7 @@
 package io.bullpen.state;
 
 import io.bullpen.data.ByteSlice;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -87,9 +88,8 @@ public final class SpillFile {
     void readBytes(long offset, ByteBuffer target) throws IOException {
         readCount.increment();
         List<FileChannel> opened = channels;
-        FileChannel source = opened.isEmpty()
-                ? openChannel()
-                : opened.get((int) (Thread.currentThread().threadId() % CHANNEL_COUNT));
+        FileChannel source =
+                opened.isEmpty() ? openChannel() : opened.get(Math.floorMod(HashCommon.mix(offset), CHANNEL_COUNT));
         for (int done = 0; done < target.remaining(); ) {
             int count = source.read(wrapRemainder(target, done), offset + done);
             if (count < 0) {
