@@ -41,9 +41,22 @@ With 10 million records and two workers, the checksum was the same when one work
 With the whole cluster and a feed of 200,000 trades/s on 3 cores, 50 samples of one query's `latency_millis` had a median of 689 during continuous scans, against 613 before
 and 776 after them. The maxima were 1,000, 972 and 1,028. The 300 standard queries were not tried.
 
+## Decoding in batches
+
+`SegmentScan` first classified one record at a time. It now takes runs of ordinary records, as a dataflow does. With 30 million records, a worker on 4 cores of a busy machine, and equal checksums, in one run each:
+
+| Statement | Before: three executions | After |
+| --- | --- | --- |
+| Five aggregates by symbol | 9.5, 7.7, 7.8 s | 8.2, 5.1, 4.9 s |
+| The filter | 5.6, 4.5, 4.8 s | 2.8, 2.3, 1.9 s |
+| `TUMBLE` by venue | 14.1, 12.5, 13.3 s | 13.1, 11.7, 11.2 s |
+
+A partial result was also encoded in Base64 twice, which took a fifth of the coordinator's time. One of the two is gone; its gain was not timed.
+
 ## Next steps
 
-- `SegmentScan` classifies one record at a time, because the batch methods of `RecordClassifier` and `PartitionWatermark` are package-private. Decoding is over half of a worker's time.
+- Each group and call has a state object, and their cache misses are a fifth of a worker's time. The windows' arrays would avoid them.
+- `NodeCodec` still sends a partial result in Base64.
 - `BatchPipeline` has no lookup join, and windows are not aggregated on the workers.
 - The memory of scans is bounded by a sixteenth of a worker's heap, and is not in its `MemoryAccount`.
 
