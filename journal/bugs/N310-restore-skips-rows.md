@@ -7,7 +7,7 @@
 A `QueryFailure` has the positions up to which the query had committed, and the version that resumes skips those rows. A restore kept them although the topic was new, which lost up to a checkpoint interval of rows.
 It now resets the positions for an empty topic.
 
-The earlier tests took backups only of settled queries. The auditor's test takes one amid random replacements and resumptions, and its first 200 seeds showed two more faults of that kind:
+The earlier tests took backups only of settled queries. The audit's test takes one amid random replacements and resumptions, and its first 200 seeds showed two more faults of that kind:
 
 - N310a: a version that was suspended after the checkpoint had yet to save its state. No file of the backup created its topic, so the restored dataflow failed at that cut for ever.
 - N310b: a merging query's state enters at the merge, which lies after its new dataflow's checkpoint. Its rows were complete from the merge on, but `restore` printed, and `verify` used, the earlier time.
