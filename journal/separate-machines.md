@@ -206,3 +206,38 @@ Changes 4 to 7 ran only together.
 
 **Ten slowed workers miss by far.** From 94 s of the second attempt, every twentieth worker was stopped for 270 ms of every 300. Both copies had some of them, so a third had to restore and replay. It took over after 16 s,
 latency peaked at 15.4 s, and it was back under 1.3 s after 22 s. Holding 1.5 s there needs replicas of single tasks in a grid.
+
+### All 200 in one exchange
+
+**With `'parallelism' = '200'` the job still collapses**: two runs were 57 and 67 s behind when they were stopped, unverified. Nothing can be left out by choice there, and among 200 machines two to five were far slower than their
+measured 30 to 55%. Two did none of their warm-up in 73 s. They missed heartbeats, came back and were used again, and each change of the shard count moved all state.
+
+Three rules followed from the first run, and the second had the first two. A worker that warms up below 55% of the median is slow for 11 minutes. A dataflow with over 32 tasks grows only for a tenth more threads. A pass for side outputs
+takes 16 tasks, where it took all 198 in the middle of the backlog. They cut the generations before the first record from 10 to 5, and **did not prevent the collapse**. The second run's worst machines lost 39% of their CPU time, and links to them
+failed. What stands in the way is that one failed link or slow worker restarts all tasks of a plan with split keys. 1,000 nodes were therefore not run.
+
+## Third round: 50 ms on one broker
+
+The main job had 10 workers and 16 brokers, and the delay lasted 60 s. Each cell is one run.
+
+| | highest p99 of an interval | appending a commit: median, ms |
+| --- | --- | --- |
+| every batch waits for the replicas | 9.6 s; 5.8 s on the machines of the next row; the mix 9.6 s | 611; 316 |
+| only a partition's last batch of a round does (1b5c360e) | 4.7 s; 14.1 s | 265; 832 |
+
+- **The sockets' windows were not the cause**, as I had suspected. The workers' connections to that broker had windows of 4 to 8 MB, and were limited by the receiver or the buffer for under 1% of their busy time.
+- A broker serves one request of a connection at a time, so each batch of the hot symbol's partition waited about 240 ms for its own replication. I let only the last batch of a round wait, which confirms the earlier ones by their sequence numbers.
+  The runs above differ more by whether the delayed broker has that partition, and by stolen time, than by this change. So I timed it alone, on three brokers: 20 MB to each of three partitions, three times alternately.
+  It took 633 instead of 718 ms on average, and 1,154 instead of 1,411 ms with the delay. The rest is the transfer, at about 40 MB/s per connection. That is too little for a second way to confirm a batch, and e588b46f removed it.
+- What stands in the way: one result key has one partition, which has one connection to each replica. In the bad runs, adding a transaction's partitions also took over 1.4 s at its p99, with refusals that the previous transaction had not ended.
+  Markers probably wait behind the results in the same replica fetcher. Kafka's own floor had a p99 of 2.5 s in the first run.
+
+## Third round: needless splits
+
+On five workers, the main job split 32 keys 3 to 5 s after its first record, and joined them again one or two minutes later.
+
+| change | effect |
+| --- | --- |
+| While half of the threads are idle, a split needs a predicted gain of 1.3 instead of 1.1 | it still happened |
+| A gain of 2 while the costs are those of the first sample (8ee81c50) | it still happened, and two tests of needed splits failed; removed by ae94b6c6 |
+| The partitions' shares omit the first interval, in which only some readers have reported | see the last runs |
