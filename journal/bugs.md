@@ -406,10 +406,11 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 - N317, seen with seed -13099898 at 8f7c9085: after a stall, a task held 24,734 uncommitted bytes, against the simulation's bound of 16,384. Not diagnosed.
 - N318, seen with seed 910000549 at 6804d2e4, and once before: `backup` fails with "the position topic lists only 0 parts of the saved state". The catalog still had the ended version of a dropped query that had been isolated.
   `BackupWriter.isSuspendedBefore` requires its state, which is presumably deleted first. Nothing is lost.
-- N250, seen twice: 200 one-core workers do not recover from a start at 2M events/s, because slow workers cause restarts. See [separate-machines.md](separate-machines.md#200-one-core-workers).
+- N250, seen three times: with `'parallelism' = '200'` on 200 one-core machines, results fall a minute behind, because a few machines are far slower and each remedy restarts all tasks. Default options hold. See [separate-machines.md](separate-machines.md#all-200-in-one-exchange).
+- N282, seen once: with 64 active and 64 standby workers, ten workers that are slowed at once hit both copies, and delay results by 15 s.
 - N251, seen in most runs: on four workers of eight threads, the main job splits 32 keys in its first 10 s and joins them again within a minute. Each change delays results by up to 2.5 s on a slow worker.
-- N252, seen: workers that hold a replica of mix 42864 pause for 0.2 to 1.4 s in full collections, and are then replaced as unresponsive.
-- N253, seen twice: 50 ms added to one broker take results to 7 s and more at 2M events/s.
+- N252, seen: workers of the options workload pause for 0.2 to 3 s in full collections, and one was then replaced as lost. Those of mix 42864 have had none since the heap has 1 GiB per thread.
+- N253, seen in all five runs: 50 ms added to one broker take results to between 4.7 and 14 s at 2M events/s. See [separate-machines.md](separate-machines.md#third-round-50-ms-on-one-broker).
 - N254, seen: a standby takes over for "slow links" that the active copy's own commits fill. With replicas, the peers of a worker that loses CPU time are replaced instead of that worker.
 - Read: on a single broker, K6's error may be needless.
 - Read: each move of the archiver's lease discards the listings and size samples of `RetentionMonitor`. A stalled table's archive may take the fetch quota of healthy ones (N186).

@@ -180,7 +180,7 @@ A change is recorded in the catalog as a **plan version**, which starts at a cut
 
 | predicted time of the busiest thread | action |
 | --- | --- |
-| without a split, above 1.1 times that of the best split | Split. |
+| without a split, above 1.1 times that of the best split, or 1.3 times while half of the threads are idle | Split. The split then stays for at least 0.25 s per task. |
 | at least 1.15 times that of the best split, or any value once a frequent split key has vanished | Replace the split. |
 | no higher without a split | Remove the split. |
 

@@ -67,7 +67,7 @@ largest of these figures and rounds it up to a power of two, at least 8, and the
 
 | input | shards |
 | --- | --- |
-| peak load | 4 times the cores that the planner estimates at 2M events/s, or that the tasks have needed for 10 s to keep up with event time. The estimate counts twice on workers of two threads, and four times on those of one. A new dataflow adds a fifth. If that exceeds 8 shards, it doubles them on up to half of the workers |
+| peak load | 4 times the cores that the planner estimates at 2M events/s, or that the tasks have needed for 10 s to keep up with event time. The estimate counts twice on workers of two threads, and four times on those of one. A new dataflow adds a fifth. If that exceeds 8 shards, it doubles them on up to half of the workers, unless those have one thread |
 | results of a new dataflow | the threads of one worker per 1.5M rows/s that the planner expects, on at most half of the workers, because one network interface would limit the commits |
 | state | 2.5 times the threads whose memory it fills |
 | a backlog that lasts 10 s, and would take over 15 s more to drain | twice the threads in use, if they are at least 30% busy, one thread is 70% busy, and no worker is [slow](../docs/scale.md#slow-workers); and so on, while each step gains 20% of throughput |
