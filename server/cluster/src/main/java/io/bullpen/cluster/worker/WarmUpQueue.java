@@ -188,7 +188,7 @@ final class WarmUpQueue {
     private void warmLog(DataflowEntry dataflow, WorkQueue queue, int workerIndex, int workerCount) {
         long startMillis = thread.getElapsedMillis();
         BooleanSupplier isUseful = () -> thread.getElapsedMillis() - startMillis < limitMillis / 3
-                && countRecords(dataflow) < SUFFICIENT_RECORD_COUNT;
+                && (countRecords(dataflow) < SUFFICIENT_RECORD_COUNT || hasOnlyReplicas(dataflow));
         if (!isUseful.getAsBoolean()) {
             pendingCount.decrementAndGet();
             return;
@@ -208,6 +208,14 @@ final class WarmUpQueue {
                     }
                     pendingCount.decrementAndGet();
                 });
+    }
+
+    /** A replica commits nothing before its promotion, so real records do not warm that path. */
+    private boolean hasOnlyReplicas(DataflowEntry dataflow) {
+        return dataflow.listRunningGenerations().stream()
+                        .anyMatch(generation ->
+                                !generation.replication().replicas().isEmpty())
+                && tasks.get().stream().allMatch(task -> task.standby() != null);
     }
 
     /** Counts the records that the local tasks of {@code dataflow} have accepted or have yet to read. */
