@@ -70,6 +70,7 @@ of a mechanism, which the documentation only summarizes. [bugs.md](bugs.md) list
 - [Where positions and checkpoints are recorded, and who reads them](positions-and-generations.md)
 - [Standbys](standbys.md)
 - [Replicas of single tasks](replicas.md)
+- [Where a failover's time goes](failover-stalls.md)
 - [Slow workers](slow-workers.md)
 - [Shards that stay, and shards that move](shard-map.md)
 - [How many tasks a dataflow gets](parallelism.md)

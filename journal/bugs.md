@@ -275,6 +275,9 @@ A letter after the number marks a related bug that was found during a fix. The t
 | N234 | a new query skips future records that a dropped query had read | fixed | `ReplayedFeedTest.readsTheFutureRecordsThatADroppedQueryHadPassed` | [N234-mark-ignores-clock-lead](bugs/N234-mark-ignores-clock-lead.md) |
 | N235 | An error in a LOCF value does not remove its row from later operators | fixed for new queries | `WindowExamplesTest.removesARowWhoseCarriedValueIsAnErrorFromALaterWindow` | [N235-carried-error-not-filtered](bugs/N235-carried-error-not-filtered.md) |
 | N267 | A join yields only between two event times | open | none | [N267-join-yields-between-times](bugs/N267-join-yields-between-times.md) |
+| N236 | Simulation seeds stall while an added worker is lost again and again | fixed | none: the simulation had given two live processes one name | [failover-stalls](failover-stalls.md#found-on-the-way) |
+| N254a | The peers of a worker that lacks CPU time are replaced instead of it | fixed | `ReplicaTest.replacesAnOwnerWhoseMessagesAreDelayedAndNotItsPeers` | [failover-stalls](failover-stalls.md#changes) |
+| N277 | A forced stop of a version that has not run loses rows of earlier versions | fixed | `CostlyQueryTest.stopsNoVersionThatAReplacementCanStillRemove` | [failover-stalls](failover-stalls.md#found-on-the-way) |
 | N299 | Ordinary queries are isolated when their windows end together | fixed | `OverloadDetectorTest.blamesNoGroupOfQueriesWhoseWindowsEndTogether` | [query-isolation](query-isolation.md#finding-the-query) |
 | N310 | A restored backup lacks rows of a failed or isolated query | fixed | `BackupTest.writesAllRowsOfAFailedQueryFromTheCheckpointOn` | [N310-restore-skips-rows](bugs/N310-restore-skips-rows.md) |
 | N312 | `verify` fails after a restore, because earlier late records are missing | fixed | `BackupTest.recordsTheLossOfEarlierLateRecords` | [N310-restore-skips-rows](bugs/N310-restore-skips-rows.md) |
@@ -397,9 +400,10 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 
 ## Leads
 
-- N236, seen with simulation seeds 1700000059 at d98f3cb9 and 1800000057 at d03a7eb5: output stalled while one added worker was lost again and again. In the second, the simulation had started two live processes with one name and address, which is corrected. The first was not rerun.
+- N278, seen once: one second at 10M events/s on 12 cores delays results by 2.9 s, where the limit is 2 s ([figures](failover-stalls.md#final-runs)).
+- N279, seen in two of four runs, on a contended host: with replicas on four workers, the main job falls behind by 5 s before any fault, or by 13 s after a kill ([figures](failover-stalls.md#final-runs)).
 - N238, seen once on overloaded cores at ba5ccc02: eight result topics stalled for 19 s after a merge was canceled by a graceful stop. The output then recovered.
-- N237, seen with seed -8100050 at d98f3cb9: with several streams, a statement had not ended 120 s after the last fault, following a merge and a suspension.
+- N237, seen with seed -8100050 at d98f3cb9: with several streams, a statement had not ended 120 s after the last fault. It is no deadlock. Markers took up to 3 s, each held update waited about 1.5 s for the workers to read the previous one, 22 were queued, and the advances of idle streams kept adding more. Updates that need the same hold should share one transaction.
   Also with -512099853 at 778d7cf4, and -12299882 and -12299859 at 5ad6d987. In those three a worker may hold at most 1.5 KB of state, and suspensions and merges continue until the timeout.
 - N315, seen on processes at 859f2aba: during the replay after a restore, three costly queries were isolated together with four ordinary ones, as "it and 6 more took 93%". All output was right.
 - N316, seen at 0ceafdda, with all nodes on four overloaded cores: workers counted as slow in turn, and eight dataflows added, removed or activated a standby every few seconds. Statements took up to 57 s. The output was right once the load ended.
@@ -411,7 +415,7 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 - N251, seen in most runs: on four workers of eight threads, the main job splits 32 keys in its first 10 s and joins them again within a minute. Each change delays results by up to 2.5 s on a slow worker.
 - N252, seen: workers of the options workload pause for 0.2 to 3 s in full collections, and one was then replaced as lost. Those of mix 42864 have had none since the heap has 1 GiB per thread.
 - N253, seen in all five runs: 50 ms added to one broker take results to between 4.7 and 14 s at 2M events/s. See [separate-machines.md](separate-machines.md#third-round-50-ms-on-one-broker).
-- N254, seen: a standby takes over for "slow links" that the active copy's own commits fill. With replicas, the peers of a worker that loses CPU time are replaced instead of that worker.
+- N254, seen: a standby takes over for "slow links" that the active copy's own commits fill.
 - Read: on a single broker, K6's error may be needless.
 - Read: each move of the archiver's lease discards the listings and size samples of `RetentionMonitor`. A stalled table's archive may take the fetch quota of healthy ones (N186).
 - Read: one large `COPY` or `UPDATE` is held in several copies, and a node that skips to a snapshot briefly holds two catalogs.

@@ -38,12 +38,14 @@ Each occurred once in 60 to 110 seeds with replicas. The last two were on main f
 | Shards exchange the state of split keys in the first step of a graph, and no checkpoint has those copies. A restored replica lacked them. | While one joins, a checkpoint of such a plan is also a plan change. |
 | A replica read past a record from the future, its rows were used, and it was removed. The trailing owner then got a clock lead for that record, so the reference had other late records. | Readers do not wait below the end of a step, and a hold of the readers fails until one has passed the last step. |
 
+`SequencerTest` guards the first two rules, and `HoldProtocolTest` and `ReplicaInputTest` the third. Since bf3aed80, only a join needs the second.
+
 ## Promotions of healthy workers
 
 On 4 + 4 machines, the main job had six promotions in ten minutes, all of healthy workers, with peaks of 2.2 to 4.5 s. In four, heartbeats between peers had waited 0.6 s behind rows, so any message now counts. In two, an owner's step was
 0.6 s older than its replica's, during a plan change or stolen time. That rule now also needs a fetch that has taken as long. Each worker sent 90 MB/s instead of 50.
 
-The next ten minutes still had four, which replaced the *peers* of a machine that had lost half of its CPU. A silent peer is now ignored while an owner is degraded, or more than two report one. That was not measured again.
+The next ten minutes still had four, which replaced the *peers* of a machine that had lost half of its CPU. A silent link is now [attributed to one end](failover-stalls.md#changes).
 A mix had 15 promotions, ten of them during full garbage collections, and a worst p99 of 9.2 s. **So on such machines, replicas do not keep 2 s yet.**
 
 ## Measurements
@@ -81,4 +83,4 @@ backlog. An earlier run there, with a promotion and a restart, equalled the refe
 
 - **A promoted task uploads all of its pages,** unless it started within 90 s. The others continue their files. A replica would have to upload its own pages, and then a removed one needs a fence, because its open transaction blocks the checkpoint topic.
 - A replaced owner is stopped, even if it was only slow for a moment. It could become the replica without a restore.
-- Failovers were not measured with 20 GB of state, with a mix, or with intermittent slowness, and `scripts/fault-test` has no zones.
+- Failovers were not measured with a mix, and `scripts/fault-test` has no zones.

@@ -97,14 +97,13 @@ The sampled output equals the reference. The old build was not run beside it. Be
 A worker that was stopped for 270 ms of every 300 lost its shards after 3.0 s, and latency peaked at **7.5 s**. Those cores were overloaded before the fault, with up to 1.9 s, so it does not compare
 with the 3.7 to 5.4 s of the [standby's way](slow-workers.md). Time both on an idle machine.
 
-From the exit to the activation took 0.08 s. **2M events/s and 20 GB of state are not measured**: `scripts/measure-targets rescale` has these three events, but its one run caused none, because it read
-columns of `SHOW QUERIES` by position. It now reads them by name.
+From the exit to the activation took 0.08 s. [Later runs](failover-stalls.md#final-runs) had 2M events/s.
 
 ## What stands in the way
 
 - **Plans with split keys or time slices restore all shards.** The owners would have to send those copies again after every checkpoint, which needs the stages to drain there, and for time slices is all state.
 - **A change of the number of shards still copies all state**, through a standby. A count that also suits twice the workers needs two shards per thread from the start, whose smaller tiles cost every event. Splitting one shard's files is not built.
-- **A failure replays up to one checkpoint interval** for the lost shards, and that interval grows with the state. The replay also encodes results that are then dropped.
+- **A failure replays up to one checkpoint interval** for the lost shards, and that interval grows with the state.
 - **A slow worker** counts as slow only after 1 to 2 s, and the restore follows that.
 - **The first checkpoint interval after a plan change** has no resumption.
 - Slots beyond two shards per thread, or an uneven remainder, divide the keys again after the recovery.

@@ -106,7 +106,7 @@ depend on rows, so a worker with a hot key is busy, but not slow.
 
 | level | when | what follows |
 | --- | --- | --- |
-| degraded | It runs at 55% of the median or less ([30% beside over 32 tasks](separate-machines.md#third-round-200-one-core-workers)), and has lost 0.3 s beyond a quarter of its time. A tenth of the speed takes about 0.5 s to get there. Or three round trips in a row exceed the median by 0.1 s. | A current standby without such a worker takes over at once. The load does not count toward `'parallelism' = 'auto'`. |
+| degraded | It runs at 55% of the median or less ([30% beside over 32 tasks](separate-machines.md#third-round-200-one-core-workers)), also by the share of time in which it is not stopped, and has lost 0.3 s beyond a quarter of its time. A tenth of the speed takes about 0.5 s to get there. Or three round trips in a row exceed the median by 0.1 s. | A current standby without such a worker takes over at once. The load does not count toward `'parallelism' = 'auto'`. |
 | `slow` | It has been degraded for 2 s, at once or in episodes. Time counts twice while it loses over 70% of it. One pause is not enough. | Its tasks [move](../docs/scale.md#planned-changes), its standby is replaced, and it gets no new tasks. |
 | `active` again | It has had 70% of the median for 10 s. Each relapse within 30 minutes doubles that, up to 11 minutes. | It gets tasks like a new worker. |
 
