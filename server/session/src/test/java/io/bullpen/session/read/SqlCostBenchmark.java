@@ -256,8 +256,11 @@ public final class SqlCostBenchmark {
                 "10 matches after LATEST",
                 "SELECT symbol, SUM(level) FROM LATEST((SELECT *, " + id + " / 10 AS id FROM trades), DESCRIPTOR(id))"
                         + " JOIN $table ON group_id = id GROUP BY symbol EMIT CHANGES EVERY INTERVAL '1' SECOND"));
-        templatesByName.forEach((name, template) -> constructs.add(
-                new Construct(table + ": " + name, template.replace("$table", table), List.of("10000", "1000000"))));
+        // After a change of the table, LATEST joins all of its rows again, which would take minutes with the larger one.
+        templatesByName.forEach((name, template) -> constructs.add(new Construct(
+                table + ": " + name,
+                template.replace("$table", table),
+                List.of("10000", name.contains("LATEST") ? "100000" : "1000000"))));
     }
 
     private static Construct createChanges(String name, String call, String source, String... sizes) {
