@@ -44,6 +44,7 @@ of a mechanism, which the documentation only summarizes. [bugs.md](bugs.md) list
 - [Several streams in one dataflow](several-streams.md)
 - [Windows in a time zone](time-zones.md)
 - [Changing results](changing-results.md)
+- [Frames that end before or after their row, and the type TIME](shifted-frames.md)
 - [The state store](state-store.md)
 - [One memory account, and state on disk](memory-account.md)
 - [Bounding a worker's memory](worker-memory.md)

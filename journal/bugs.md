@@ -454,7 +454,6 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 - Seen: `bench --preload` sometimes reports two generations without a fault.
 - Seen once each: the heap was exhausted and a task stopped, with four threads and `--worker-heap 600m` (61 queries of mix 88011 at 50,000 events/s) or `800m` (many keys at 8,000 events/s). Both recovered with equal output. The first was K32, and [no longer occurs](state-at-scale.md#small-heaps) in one run; the second was not repeated after that change.
 - Seen once: a single-row `INSERT ... ON CONFLICT` took 20 s on saturated cores, while standbys were added and removed. Possibly K30.
-- Seen: the reference evaluates a table join before a `WHERE` on the stream, so `verify` did not finish 376,000 rows with about 500 matches each in 8 minutes. Filtering in a subquery avoids it.
 - Seen once: in simulation seed -561, before per-task replicas, catch-ups and takeovers delayed a statement for more than 120 s after the faults had ended. Not diagnosed; the seed now passes.
 - Seen once: the console's SQL page got status 500 for one request during a subscription, in the test that stops and restarts the coordinator, on overloaded cores. The subscription resumed correctly.
 - Seen in one of three runs, as at 46bc8fe3 and e5b68385: `bench --preload` of mix 42864 on one worker reports two generations without any fault. Its sample equals the reference, and the cause was not examined.

@@ -36,6 +36,8 @@ small fraction is raised until it covers a million source rows or a tenth of the
 A sample must have 10,000 result rows, or be the whole output. With fewer, `verify` starts again with 4 times the queries,
 and once it has all of them, with 16 times the key fraction.
 
+A sample of `LATEST` [reads the source twice](changing-results.md#verification). If a table join follows `LATEST` without a horizon, the sample has all keys.
+
 `verify --follow 10s` compares the output while a feed runs, and ends once no source has grown for 10 s. It trails the feed by about 4 s, and needs no record that it has passed, so
 retention may be far shorter than the run. A change of a query, a stream's definition or a reference table makes it begin again.
 
