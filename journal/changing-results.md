@@ -74,7 +74,82 @@ Halving the size needs an append-only log of rows in place of a record per key, 
 
 ## Costs of constructs
 
-COSTS
+`scripts/sql-costs` at 6804d2e4, in ns per input row, on one core of a busy AMD EPYC machine, where a factor of 1.7 is noise. The small input has 102,400 rows and the large one 2,048,000. The long case has a table of
+1,000,000 rows (100,000 after `LATEST`) instead of 10,000, as many keys of `LATEST`, or a window of 100 s instead of 2 s. The small input does not fill that state.
+`changing_items` gets 5,000 changes a second, as a table from a topic does, and its figures include writing them.
+
+With the short state, 20 times the input raises no cost beyond the noise, except that of `MEDIAN` without a window, whose tree grows. A state 50 to 100 times as large costs up to 5.1 times as much.
+Ten times the keys of `LATEST` beside a changing table cost 5.7 times as much, because each snapshot joins them all.
+
+| construct | short, small | short, large | long, small | long, large |
+| --- | ---: | ---: | ---: | ---: |
+| `price` | 71 | 68 |
+| `ERF(price / 100)` | 247 | 244 |
+| `(quantity >> 2) & 7` | 48 | 45 |
+| `trade_time::DATE - DATE '1969-01-01'` | 53 | 51 |
+| `trade_time::TIME BETWEEN '00:00:05' AND '00:02'` | 39 | 37 |
+| `newton(newton(newton(newton(1, price), price), price), price)` | 52 | 50 |
+| `java_half(price)` | 75 | 74 |
+| `items: 10 matches` | 984 | 821 | 2267 | 1581 |
+| `items: 10 matches after LATEST` | 254 | 401 | 2334 | 1902 |
+| `items: EXISTS` | 100 | 88 | 774 | 161 |
+| `items: IN (SELECT)` | 99 | 89 | 787 | 159 |
+| `items: primary key` | 116 | 113 | 237 | 200 |
+| `items: range with 1 match` | 395 | 386 | 1117 | 853 |
+| `changing_items: 10 matches` | 2149 | 1490 | 3570 | 4664 |
+| `changing_items: 10 matches after LATEST` | 677 | 719 | 2727 | 4115 |
+| `changing_items: EXISTS` | 278 | 322 | 1130 | 1523 |
+| `changing_items: IN (SELECT)` | 307 | 419 | 1186 | 1396 |
+| `changing_items: primary key` | 180 | 198 | 478 | 575 |
+| `changing_items: range with 1 match` | 645 | 703 | 2268 | 2571 |
+| `EMA with a variable alpha` | 69 | 70 |
+| `Java aggregate` | 110 | 105 |
+| `ROWS that end earlier` | 78 | 58 | 80 | 71 |
+| `RANGE that ends earlier` | 280 | 261 | 210 | 252 |
+| `RANGE that ends later` | 285 | 246 | 201 | 246 |
+| `ROWS: APPROX_COUNT_DISTINCT(trade_id)` | 281 | 278 | 176 | 242 |
+| `ROWS: APPROX_PERCENTILE(trade_id, 0.9)` | 161 | 103 | 189 | 205 |
+| `RANGE: APPROX_COUNT_DISTINCT(trade_id)` | 403 | 347 | 274 | 394 |
+| `RANGE: APPROX_PERCENTILE(trade_id, 0.9)` | 314 | 228 | 317 | 364 |
+| `TUMBLE: APPROX_COUNT_DISTINCT(trade_id)` | 267 | 270 | 94 | 117 |
+| `TUMBLE: APPROX_PERCENTILE(trade_id, 0.9)` | 90 | 71 | 64 | 62 |
+| `HOP: APPROX_COUNT_DISTINCT(trade_id)` | 356 | 377 | 906 | 1930 |
+| `HOP: APPROX_PERCENTILE(trade_id, 0.9)` | 146 | 96 | 383 | 202 |
+| `CUMULATE: APPROX_COUNT_DISTINCT(trade_id)` | 213 | 312 | 318 | 438 |
+| `CUMULATE: APPROX_PERCENTILE(trade_id, 0.9)` | 117 | 80 | 144 | 107 |
+| `FULL JOIN of windows` | 48 | 39 | 30 | 27 |
+| `NTILE within a window` | 51 | 38 | 33 | 27 |
+| `PERCENT_RANK within a window` | 49 | 35 | 35 | 25 |
+| `ROLLUP` | 91 | 83 | 42 | 36 |
+| `SUM within a window` | 43 | 32 | 35 | 25 |
+| `EMIT CHANGES: AVG(price)` | 42 | 38 |
+| `EMIT CHANGES: SUM(CAST(price AS DOUBLE))` | 48 | 40 |
+| `EMIT CHANGES: MAX(price)` | 39 | 35 |
+| `EMIT CHANGES: MIN(trade_id)` | 38 | 33 |
+| `EMIT CHANGES: FIRST_VALUE(price)` | 42 | 37 |
+| `EMIT CHANGES: STDDEV(price)` | 81 | 72 |
+| `EMIT CHANGES: CORR(price, quantity)` | 121 | 107 |
+| `EMIT CHANGES: ARG_MAX(trade_id, price)` | 63 | 57 |
+| `EMIT CHANGES: MEDIAN(price)` | 567 | 1458 |
+| `EMIT CHANGES: COUNT(DISTINCT price)` | 194 | 153 |
+| `EMIT CHANGES: APPROX_COUNT_DISTINCT(trade_id)` | 202 | 195 |
+| `EMIT CHANGES: APPROX_PERCENTILE(trade_id, 0.9)` | 325 | 112 |
+| `EMIT CHANGES: SUM(quantity) FILTER (WHERE side = 'S0')` | 59 | 56 |
+| `EMIT CHANGES without keys` | 39 | 35 |
+| `LATEST: AVG(price)` | 660 | 629 | 980 | 1166 |
+| `LATEST: SUM(CAST(price AS DOUBLE))` | 780 | 770 | 991 | 1394 |
+| `LATEST: MAX(price)` | 1158 | 1185 | 1332 | 2202 |
+| `LATEST: MIN(trade_id)` | 1024 | 1016 | 1231 | 1686 |
+| `LATEST: FIRST_VALUE(price)` | 1139 | 1138 | 938 | 1412 |
+| `LATEST: STDDEV(price)` | 811 | 711 | 901 | 1198 |
+| `LATEST: CORR(price, quantity)` | 922 | 761 | 1038 | 1247 |
+| `LATEST: ARG_MAX(trade_id, price)` | 1190 | 1216 | 1359 | 2428 |
+| `LATEST: MEDIAN(price)` | 1199 | 1178 | 1221 | 2019 |
+| `LATEST: COUNT(DISTINCT price)` | 1276 | 1113 | 1466 | 2338 |
+| `LATEST: APPROX_COUNT_DISTINCT(trade_id)` | 1093 | 1220 | 1663 | 3641 |
+| `LATEST: APPROX_PERCENTILE(trade_id, 0.9)` | 950 | 826 | 1182 | 1429 |
+| `LATEST: SUM(quantity) FILTER (WHERE side = 'S0')` | 827 | 824 | 1104 | 1419 |
+| `LATEST with a horizon` | 1206 | 1368 | 1022 | 1687 |
 
 ## Open
 

@@ -256,7 +256,8 @@ public final class SqlCostBenchmark {
                 "10 matches after LATEST",
                 "SELECT symbol, SUM(level) FROM LATEST((SELECT *, " + id + " / 10 AS id FROM trades), DESCRIPTOR(id))"
                         + " JOIN $table ON group_id = id GROUP BY symbol EMIT CHANGES EVERY INTERVAL '1' SECOND"));
-        // After a change of the table, LATEST joins all of its rows again, which would take minutes with the larger one.
+        // After a change of the table, LATEST joins all of its rows again, which would take minutes with the larger
+        // one.
         templatesByName.forEach((name, template) -> constructs.add(new Construct(
                 table + ": " + name,
                 template.replace("$table", table),
