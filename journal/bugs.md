@@ -412,7 +412,9 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
   `BackupWriter.isSuspendedBefore` requires its state, which is presumably deleted first. Nothing is lost.
 - N250, seen three times: with `'parallelism' = '200'` on 200 one-core machines, results fall a minute behind, because a few machines are far slower and each remedy restarts all tasks. Default options hold. See [separate-machines.md](separate-machines.md#all-200-in-one-exchange).
 - N282, seen once: with 64 active and 64 standby workers, ten workers that are slowed at once hit both copies, and delay results by 15 s.
-- N251, seen in most runs: on four workers of eight threads, the main job splits 32 keys in its first 10 s and joins them again within a minute. Each change delays results by up to 2.5 s on a slow worker.
+- N251, seen in every run: on five workers of eight threads, the main job splits 32 keys in its first 11 s, and joins them again within minutes. Three [remedies](separate-machines.md#third-round-needless-splits) failed.
+- N283, seen once: a minute after a worker of the options workload was killed, another's heap was exhausted at the end of a minute. The final jump of the watermark then isolated 48 window queries.
+- N284, seen: after a promotion, the `balance` section of `bench` counts one task.
 - N252, seen: workers of the options workload pause for 0.2 to 3 s in full collections, and one was then replaced as lost. Those of mix 42864 have had none since the heap has 1 GiB per thread.
 - N253, seen in all five runs: 50 ms added to one broker take results to between 4.7 and 14 s at 2M events/s. See [separate-machines.md](separate-machines.md#third-round-50-ms-on-one-broker).
 - N254, seen: a standby takes over for "slow links" that the active copy's own commits fill.

@@ -240,4 +240,69 @@ On five workers, the main job split 32 keys 3 to 5 s after its first record, and
 | --- | --- |
 | While half of the threads are idle, a split needs a predicted gain of 1.3 instead of 1.1 | it still happened |
 | A gain of 2 while the costs are those of the first sample (8ee81c50) | it still happened, and two tests of needed splits failed; removed by ae94b6c6 |
-| The partitions' shares omit the first interval, in which only some readers have reported | see the last runs |
+| The partitions' shares omit the first interval, in which only some readers have reported (a8e4b6bc) | **it still happened**, at 11 s, and was undone at 252 s. So I have not found why the predicted gain varies that much (N251) |
+
+## Third round: the options workload
+
+Eight workers with 8 vCPUs and 32 GB had 64 shards, beside 18 brokers and four clients. The queries were those of seed 1. The rate rose in steps of one to three minutes. **No run was verified**: three were stopped, and in the last
+the brokers' disks filled when the final watermark closed all long windows. Cells are the p99 of intervals of 3 to 5 s.
+
+| | 8f7c9085, one copy | 79a8f208, one copy | 79a8f208, replicas on nine more workers |
+| --- | --- | --- | --- |
+| 1M events/s, between the ends of minutes | 0.9 to 2.2 s | 1.2 to 4.1 s | 0.9 to 5.5 s |
+| 2M | 1.4 to 4.0 s | 1.2 to 4.1 s | not reached |
+| 3M | 2.3 to 10 s | 2.0 to 8.6 s, and no growing backlog | |
+| 4M | read about 3.2M/s | | |
+| the end of a minute | 10 to 12 s | 8 to 19 s | 10 to 45 s |
+| a checkpoint | 19 to 92 s; the last had 6.9 GB | 20 to 57 s | |
+| killed workers, at 1M | | one: 29 s, and 56 of 64 shards were kept; then 81 s, see below | two, by a mistake of my script: 53 s when stopped |
+
+**No rate that I tried holds 2 s.** The target is 10M events/s, and about 3M are read without a backlog. What stands in the way, in order:
+
+1. **The end of each minute.** The bars of all contracts are about 2.5 GB, at any of these rates, because most contracts are quoted in every minute. One writer took 7.3 s for its 265 MB. With three replicas, 18 brokers that receive about 100 MB/s each need 4 s.
+   Every other result of that writer waits behind them.
+2. **The heap.** A worker has 4 to 5 GB of live objects, and those bars on top. With 6 GB it collected continuously at 4M events/s. With 8.7 GB a full collection takes 0.3 to 1 s, and took up to 7.4 s at worst.
+   With replicas, all workers collected at the first minute's end, six owners were replaced as silent within 3 s, and the dataflow restarted (N252). A minute after the kill, one worker's heap was exhausted, and all shards restored (N283).
+3. **CPU time.** The work threads took 10.8 µs per event at 2M, and 9.1 at 3M. 64 cores would then end near 7M. They were idle half of the time, because steps wait for the slowest worker and for commits.
+4. **The network.** A worker sent 56 to 70 MB/s, of the about 90 that these machines sustain. Checkpoints never paused, so a lost worker replays up to a minute.
+
+A task's state was 4.0 GB after 230 s of the first run, so about 32 GB in all, in twice as much resident memory. 100 GB, 30 minutes and the burst were not tried.
+
+## Ten minutes at 79a8f208
+
+The set-up was that of 926aa9cc, with default options, and each column is **one run**. The samples again excluded each job's query that writes a row for every event. A first start of the mix was aborted by its client, which was ready 2 s late.
+
+| | main job | mix 42864 |
+| --- | --- | --- |
+| rows equal to the reference | all 404,260 of 8 queries | all 1,494,828 of 12 queries |
+| median; p99 of all rows, s | 1.06; 3.1 | 1.23; 17.3 |
+| worst query's p99, s | **4.7: missed** | **23.5: missed** |
+| seconds with a result above 2 s | 219 | 361 |
+| highest latency of the first 30 s | 3.8 s | 7.0 s |
+| p99 by minute, s | 4.0, 3.0, 1.7, 3.5, 2.7, 4.6, 2.2, 2.6, 2.0, 1.8 | 22.7, 22.6, 5.0, 4.6, 1.9, 5.1, 8.8, 4.0, 3.8, 3.4 |
+| Kafka's floor: median (p99), ms | 734 (3,273) | 1,287 (9,143) |
+| stolen vCPUs of a broker, of 4: mean; the worst one of each minute | 0.46; 1.1 to 2.4 | 0.53; 1.5 to 2.3 |
+| the same for a worker, of 8 | 0.68; 1.1 to 4.1 | 0.99; 3.0 to 3.9 |
+| the same for a client, of 8 | 1.43; up to 4.7 | 0.53; up to 2.5 |
+| due until announced: median (p99), ms | 269 (1,017) | 248 (1,259) |
+| announced until committed: median (p99), ms | 586 (2,484) | 1,045 (5,035) |
+| limit: the mean shard's computing, plus the floor, ms | 748 | 1,322 |
+| half, 90% and all have finished stage 0, ms | 18, 36, 36 | 19, 45, 45 |
+| stage 1 | 44, 65, 65 | 89, 173, 173 |
+| the output has reached its writers | 95, 115, 115 | 137, 199, 199 |
+| the commit | 442, 586, 586 | 548, 1,045, 1,045 |
+| until 90% have committed: computing; waiting for tasks; for the commit | 2%; 16%; 82% | 3%; 14%; 84% |
+| causes of the tails: Kafka; late start; slower rows | 62%; 37%; 1% | 73%; 25%; 3% |
+| a commit's partitions, append and decision: medians (p99), ms | 20 (191), 159 (808), 17 (95) | 28 (516), 143 (1,059), 27 (330) |
+| worker cores in all: work; transport; Kafka client; JVM | 7.1; 1.7; 1.5; 0.6 | 17.9; 2.5; 1.6; 1.2 |
+| sent by all workers, bytes per event | 301 | 368 |
+| a checkpoint: mean MB; mean duration, s | 73; 3.0 | 297; 7.6 |
+| promotions | 1 | 2 |
+
+**Both are worse than at 926aa9cc in most rows, and so were the machines.** In every minute, some broker lost over a quarter of its CPU time, and a stock transactional producer's p99 was above 2 s too.
+A step is at the limit that this floor sets. The needless promotions are gone, but I have no run that separates the code's gain from the machines.
+
+A rehearsal of both jobs, 40 minutes before this commit and on quieter machines, was verified too. In its first two minutes, before a broker was delayed, the p99 by minute was 1.4 and 2.9 s for the main job, and 2.3 and 1.1 s for the mix.
+The main job's second minute had the needless change of its split keys. The mix had no full collection, where the second round had 36 in ten minutes.
+
+What stands in the way is that a transaction waits for the slowest replica of any of its partitions, and each writer's partitions are on nearly all brokers.
