@@ -59,6 +59,7 @@ of a mechanism, which the documentation only summarizes. [bugs.md](bugs.md) list
 - [One history per key for all filters of OVER](frame-groups.md)
 - [Rings for frequent keys, and what a frame costs](frame-rings.md)
 - [Frames with many keys: blocks of runs, and why that is all](frame-blocks.md)
+- [The cost of each SQL construct, against release 0.3.0](sql-costs.md)
 - [Window state as immutable segments](window-segments.md)
 - [Many keys: deferred rows, and a dictionary per shard](deferred-rows.md)
 - [Joins of streams on the state store, and aggregates without pairs](joins-in-logs.md)

@@ -60,3 +60,17 @@ They are now within 6% of today's sizes, except for the first checkpoint of the 
 | a checkpoint after 140 rows, `ROWS 100000` | 1,300 | 3,513 | 3,600 |
 | a checkpoint after 10 rows, `ROWS 1000` | 300 | 544 | 560 |
 | the first checkpoint, `ROWS 1000` | 2,300 | 2,596 | 2,750 |
+
+## End to end
+
+The method is in [the page of figures](../docs/performance.md#many-keys-joins-and-options). Options had 12.5M events at `--symbols 94000 --zipf 0.6 --rate 625000`, and mix 3 had 12M at `--rate 500000`.
+
+| workload | commit | load average | seconds | events/s, second half | events per CPU-second: second half; whole run |
+| --- | --- | ---: | ---: | ---: | --- |
+| options | 2c594c4d | 27 | 63 | 264,507 | 117,917; 87,966 |
+| | aee04dd7 | 50 | 54 | 414,747 | 188,052; 104,743 |
+| | 79a8f208 | 132 | 59 | 380,391 | 174,530; 96,607 |
+| mix 3 | 2c594c4d | 36 | 61 | 271,902 | 125,788; 90,165 |
+| | aee04dd7 | 29 | 58 | 342,601 | 155,815; 93,494 |
+
+The coordinator took 0.3 cores in every run, which is a seventh of these CPU times. With 6 GiB instead of 11, 2c594c4d slowed to about 30,000 events/s after 8M events of options, and I stopped it. The new version was not run with that memory.

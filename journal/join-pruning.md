@@ -34,3 +34,14 @@ the first write to each new page misses the cache. I also expected the pooled bu
 1. The bitmap's loop takes 5 ns per row and join, and 6% of the mix. Its hash could be a vector loop.
 2. The input that arrives first is stored whole, even the rows that no consumer demands.
 3. Each join still has its own copy of the trades, and of the quotes at the end of a step.
+
+## End to end
+
+The method is in [the page of figures](../docs/performance.md#many-keys-joins-and-options), with `--rate 500000`. The ratio includes all changes since 0.3.0.
+
+| commit | events | load average | seconds | events/s, second half | events per CPU-second: second half; whole run |
+| --- | ---: | ---: | ---: | ---: | --- |
+| 2c594c4d | 12M | 99 | 90 | 156,626 | 84,932; 70,204 |
+| 79a8f208 | 18M | 23 | 35 | 920,609 | 412,868; 226,586 |
+
+The old version ran on a busier machine, and with fewer events, because the verification of two longer runs timed out. Those took about 130 s for 18M and 20M events. The paced run on five cores was at 2a94896f, and its verification did not finish either.
