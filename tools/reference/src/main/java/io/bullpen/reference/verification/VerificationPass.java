@@ -12,6 +12,7 @@ import io.bullpen.reference.execution.ReferenceQuery;
 import io.bullpen.reference.execution.RemovedRow;
 import io.bullpen.reference.execution.RowOutput;
 import io.bullpen.reference.execution.SourceSelector;
+import io.bullpen.reference.encoding.AvroScanner;
 import io.bullpen.reference.execution.TwoPassSelection;
 import io.bullpen.reference.expression.TimeValues;
 import io.bullpen.reference.source.MergedScan;
@@ -110,8 +111,7 @@ final class VerificationPass {
             StreamTable table, List<SourceSnapshot> sources, List<ReferenceQuery> referenceQueries) {
         SourceSelector selector = InputSelection.createSelector(
                 table.name(), referenceQueries, context.catalog().references());
-        TwoPassSelection twoPasses = TwoPassSelection.tryCreate(
-                table, referenceQueries, context.catalog().references());
+        TwoPassSelection twoPasses = TwoPassSelection.tryCreate(AvroScanner.canScan(table), referenceQueries, context.catalog().references());
         if (!selector.equals(SourceSelector.ALL_ROWS)
                 || twoPasses == null
                 || sources.size() > 1
