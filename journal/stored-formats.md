@@ -65,6 +65,7 @@ The sources lack the records below the checkpoints, except where a suspended que
 | `joins`, from 0.2.0 on | `ASOF`, interval and window joins, a union and sessions, over JSON and `avro-confluent` input |
 | `archive`, from 0.2.0 on | The same queries behind a silent partition, whose waiting records remain only in the archives |
 | `window-kinds`, from 0.3.0 on | Percentiles, `ARG_MIN` and `CORR` in windows; sessions, filled windows and top rows |
+| `changes`, from 0.4.0 on | `EMIT CHANGES` and `LATEST`, joins with tables, sketches, `ROLLUP`, and frames that end before or after their row |
 
 `ReleaseQueries` has the SQL, and a query's name gives its family. At each release, record new fixtures and add them to the
 test. The script compiles this checkout's recorder against the release, and requires the release's output to equal its

@@ -89,7 +89,19 @@ class UpgradeTest extends ClusterFixture implements ClusterInternals {
         "2c594c4d/window-kinds, 3, false",
         "2c594c4d/window-kinds, 2, true",
         "2c594c4d/complete-merge, 3, false",
-        "2c594c4d/pending-merge, 2, true"
+        "2c594c4d/pending-merge, 2, true",
+        "35bd653a/aggregates, 3, true",
+        "35bd653a/sharing, 4, false",
+        "35bd653a/input-rules, 2, false",
+        "35bd653a/partitioned, 3, false",
+        "35bd653a/plan-changes, 5, false",
+        "35bd653a/joins, 4, true",
+        "35bd653a/archive, 3, false",
+        "35bd653a/window-kinds, 2, true",
+        "35bd653a/changes, 3, false",
+        "35bd653a/changes, 2, true",
+        "35bd653a/complete-merge, 3, false",
+        "35bd653a/pending-merge, 2, true"
     })
     void continuesWithTheOutputOfTheRelease(String name, int taskCount, boolean restartsAgain) throws IOException {
         ReleaseFixture fixture = restoreFixture(name);
@@ -138,15 +150,24 @@ class UpgradeTest extends ClusterFixture implements ClusterInternals {
                 "2c594c4d/plan-changes",
                 "2c594c4d/joins",
                 "2c594c4d/archive",
-                "2c594c4d/complete-merge"
+                "2c594c4d/complete-merge",
+                "35bd653a/sharing",
+                "35bd653a/plan-changes",
+                "35bd653a/joins",
+                "35bd653a/changes",
+                "35bd653a/complete-merge"
             })
     void preservesEveryStoredField(String name) throws IOException {
-        restoreFixture(name);
-        for (byte[] value : readValues(Namespace.DEFAULT.getCatalogPartition(), StoredFormat.CATALOG)) {
+        String positionPrefix = Namespace.DEFAULT.getSharedPositionPartition().topic();
+        List<LogPartition> positionPartitions = restoreFixture(name).topics().stream()
+                .filter(topic -> topic.name().startsWith(positionPrefix))
+                .map(topic -> new LogPartition(topic.name(), 0))
+                .toList();
+        for (byte[] value : readValues(List.of(Namespace.DEFAULT.getCatalogPartition()), StoredFormat.CATALOG)) {
             assertPreserved(
                     value, MAPPER.readTree(value).has("changes") ? CatalogLog.Transaction.class : Catalog.class);
         }
-        for (byte[] value : readValues(Namespace.DEFAULT.getSharedPositionPartition(), StoredFormat.POSITION)) {
+        for (byte[] value : readValues(positionPartitions, StoredFormat.POSITION)) {
             try (InputStream json = new InflaterInputStream(new ByteArrayInputStream(value))) {
                 assertPreserved(json.readAllBytes(), PositionLog.Progress.class);
             }
@@ -234,16 +255,19 @@ class UpgradeTest extends ClusterFixture implements ClusterInternals {
         }
     }
 
-    private List<byte[]> readValues(LogPartition partition, StoredFormat format) {
+    private List<byte[]> readValues(List<LogPartition> partitions, StoredFormat format) {
         List<byte[]> values = new ArrayList<>();
         ByteWriter value = new ByteWriter();
-        RecordCursor records = log.readCommitted(
-                        partition, log.listOffsets(partition.topic()).getFirst().start())
-                .records();
-        while (records.advance()) {
-            if (format.decodeRecord(records, value)) {
-                values.add(value.toSlice().copyBytes());
-                value.setLength(0);
+        for (LogPartition partition : partitions) {
+            RecordCursor records = log.readCommitted(
+                            partition,
+                            log.listOffsets(partition.topic()).getFirst().start())
+                    .records();
+            while (records.advance()) {
+                if (format.decodeRecord(records, value)) {
+                    values.add(value.toSlice().copyBytes());
+                    value.setLength(0);
+                }
             }
         }
         assertThat(values).isNotEmpty();

@@ -5,6 +5,7 @@ import io.bullpen.catalog.QueryEntry;
 import io.bullpen.environment.log.OffsetRange;
 import io.bullpen.plan.physical.StandingQuery;
 import io.bullpen.plan.table.StreamTable;
+import io.bullpen.reference.encoding.AvroScanner;
 import io.bullpen.reference.execution.InputSelection;
 import io.bullpen.reference.execution.Parallelism;
 import io.bullpen.reference.execution.QueryTree;
@@ -12,7 +13,6 @@ import io.bullpen.reference.execution.ReferenceQuery;
 import io.bullpen.reference.execution.RemovedRow;
 import io.bullpen.reference.execution.RowOutput;
 import io.bullpen.reference.execution.SourceSelector;
-import io.bullpen.reference.encoding.AvroScanner;
 import io.bullpen.reference.execution.TwoPassSelection;
 import io.bullpen.reference.expression.TimeValues;
 import io.bullpen.reference.source.MergedScan;
@@ -111,7 +111,8 @@ final class VerificationPass {
             StreamTable table, List<SourceSnapshot> sources, List<ReferenceQuery> referenceQueries) {
         SourceSelector selector = InputSelection.createSelector(
                 table.name(), referenceQueries, context.catalog().references());
-        TwoPassSelection twoPasses = TwoPassSelection.tryCreate(AvroScanner.canScan(table), referenceQueries, context.catalog().references());
+        TwoPassSelection twoPasses = TwoPassSelection.tryCreate(
+                AvroScanner.canScan(table), referenceQueries, context.catalog().references());
         if (!selector.equals(SourceSelector.ALL_ROWS)
                 || twoPasses == null
                 || sources.size() > 1

@@ -7,11 +7,11 @@ import io.bullpen.catalog.StreamEntry;
 import io.bullpen.plan.table.DataFormat;
 import io.bullpen.plan.table.StreamTable;
 import io.bullpen.reference.StoredInput;
+import io.bullpen.reference.encoding.AvroScanner;
 import io.bullpen.reference.encoding.RowFormats;
 import io.bullpen.reference.execution.Parallelism;
 import io.bullpen.reference.execution.ReferenceQuery;
 import io.bullpen.reference.execution.SourceSelector;
-import io.bullpen.reference.encoding.AvroScanner;
 import io.bullpen.reference.execution.TwoPassSelection;
 import io.bullpen.reference.source.OrderedScan;
 import io.bullpen.reference.source.SourceSnapshot;
@@ -76,8 +76,8 @@ class TwoPassSelectionTest {
 
     private List<Integer> selectPrices(Predicate<List<Object>> keyFilter) {
         List<QueryEntry> entries = List.copyOf(input.getCatalog().queries().values());
-        TwoPassSelection selection =
-                TwoPassSelection.tryCreate(AvroScanner.canScan(table), List.of(ReferenceQuery.of(entries.getFirst(), keyFilter)), Map.of());
+        TwoPassSelection selection = TwoPassSelection.tryCreate(
+                AvroScanner.canScan(table), List.of(ReferenceQuery.of(entries.getFirst(), keyFilter)), Map.of());
         assertThat(readPrices(entries, selection.getRecorder())).isEmpty();
         return readPrices(entries, selection);
     }
