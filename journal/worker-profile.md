@@ -71,6 +71,40 @@ The figures are relative to the default in the same round, with equal checksums.
 **The heap.** A dump of a worker with two threads and 94,000 contracts had 1,016 MB alive: 172 in the arrays of groups, 138 in deferred rows, 182 in output and its pool, about 100 in exchanges, and 70 in readers.
 No owner dominates, so the former 0.8 GiB per thread was too small. The parallel collector stays, and no other was tried: `HeapMonitor` depends on its full collections, and it takes 2 to 4% of a worker whose heap suffices.
 
+## Against 2c594c4d
+
+78604413 and 2c594c4d alternated on 32 vCPUs of an AMD EPYC (Zen 3). Each round ran the main job (80M events, 2 cores), mix 42864 (40M, 4 cores) and three of twelve consecutive seeds (36M, 4 cores) at once.
+The seeds were drawn after the last change, and the three with 500,000 keys were left out. The figures are thousands of events per CPU-second. A sample of one query equalled the reference in each run.
+
+| | second half: 2c594c4d | 78604413 | ratio | ratio of the whole runs |
+| --- | --- | --- | --- | --- |
+| main job | 804, 810, 655 | 781, 731*, 748 | 0.97, **0.90**, 1.14 | 0.87, 0.81, 1.02 |
+| mix 42864 | 236, 247, 216 | 294, 277*, 279 | 1.24, **1.12**, 1.29 | 1.06, 0.98, 1.18 |
+| 158484, 158485, 158486 | 170, 187, 202 | 216*, 246, 300 | 1.27, 1.32, 1.48 | 1.10, 1.14, 1.22 |
+| 158488, 158489, 158490 | 179, 288, 233 | 171, 317, 315 | **0.95**, 1.10, 1.35 | 0.89, 0.94, 1.12 |
+| 158492, 158493, 158494 | 186, 213, 190 | 213, 331, 208 | 1.14, 1.55, 1.10 | 1.11, 1.32, 1.05 |
+| geometric mean of the nine | | | **1.24** | 1.09 |
+
+A star marks a run with a second generation (N293). **Every target is missed, and the ratios are below the earlier 1.12 and 1.33.** The runs do not show that whole tiles gain anything end to end.
+They differ from the earlier ones in three ways, whose effects were not separated:
+
+- They have half the threads, and the mixes have half the events. Every whole-run ratio is lower than that of the second half, so this version costs more to start, and some of that reaches the second half.
+- The VM was fuller. Nearly the same code had reached 1,125 and 373 in the first table.
+- The rounds of 78604413 also ran the main job at a fixed rate, which those of 2c594c4d did not. That was my mistake, and it works against the new version.
+
+That paced job fell behind on two cores in all three rounds, with a p99 of 24 to 31 s. Mix 42864 on six cores had a p99 of 22 s when it was stopped. Two and sixteen threads were repeated at 78604413 while the host
+withheld 209 CPU-seconds, and both runs exceeded their timeout in the verification.
+
+Single Nexmark queries ran in both versions at the same time on a loaded Zen 4 VM, with one core and 4 to 28 million records. These are the ratios of their second halves, from one verified run each:
+
+| q0† | q3 | q5† | q8 | q11† | q12 | q13 | q20 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1.06 | 0.99 | **0.68** | 1.08 | **0.91** | **0.86** | **0.95** | **0.60** |
+
+† Shortly before 67616657. In a profile of q5, the JIT compiler had 38% of the second half, so these runs measure mostly the start. q20 was not profiled. The verification of q2, q7 and q21 timed out, and the other four did not run.
+
+In `scripts/format-costs`, Avro decodes in 84 ns against 109, and Protobuf is unchanged. JSON encoding seemed 10 to 30% slower, and was equal within the noise with the worker's JVM options.
+
 ## What stands in the way
 
 - **The main job on 16 threads waits for its one writer.** It commits 440 MB/s to one broker, one transaction at a time, over eight connections from one thread. The worker used 9 of its 16 cores.
