@@ -53,8 +53,8 @@ def record_topics(kafka, directory, stop_event):
                 last_arrival = time.time()
             elif message.error().code() != KafkaError._PARTITION_EOF:
                 log(f"consumer: {message.error()}")
-    for output in outputs.values():
-        output.close()
+        for output in outputs.values():
+            output.flush()
 
 
 def repeat_session(cluster, name, reads_locally, run_session):
