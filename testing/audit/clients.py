@@ -7,7 +7,7 @@ from datetime import UTC, datetime
 
 import psycopg
 from cluster import log
-from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 
 INDEXED_QUERIES = ("best_0", "bars_0", "positions_0")
 
@@ -44,9 +44,8 @@ def record_topics(kafka, directory, stop_event):
                 )
                 if is_output and name not in outputs and topic.partitions:
                     outputs[name] = open(directory / name, "wb")
-                    consumer.incremental_assign(
-                        [TopicPartition(name, index, OFFSET_BEGINNING) for index in topic.partitions]
-                    )
+                    # With OFFSET_BEGINNING, librdkafka has never fetched a partition whose leader had just failed.
+                    consumer.incremental_assign([TopicPartition(name, index, 0) for index in topic.partitions])
         for message in consumer.consume(10_000, 0.2):
             if message.error() is None:
                 outputs[message.topic()].write(b"%d %s\n" % (message.partition(), message.value()))
