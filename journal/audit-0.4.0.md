@@ -20,7 +20,40 @@ The feed has ties, a hot key that changes, revisions, and late and malformed rec
 
 `bullpen verify` and `bullpen audit` run as well. The audit does not check latency, and fails for a stall only after 240 s.
 
-RUNS
+## Runs on processes
+
+Each ran once, on a shared machine. Those on four cores were overloaded, so their output trailed the feed by up to several minutes. The code was frozen at 753a6508.
+
+| Commit | Trades/s, cores | Configuration | Faults | Rows compared with the models | Outcome |
+| --- | --- | --- | ---: | ---: | --- |
+| b61f564d | 5,000, 4 | S3, isolation, restore | 4 | 1,690,856 | **N310** |
+| 0ceafdda | 8,000, 4 | S3, one copy, 74 MB paged, isolation | 15 | 4,477,467 | equal |
+| 277bf5bd | 4,000, 4 | three brokers, replicas, isolation | 12 | 3,437,214 | equal |
+| 65a27a20 | 30,000, 8 | replicas, 419 MB paged, failing functions | 9 | 4,274,168 | equal |
+| 859f2aba | 20,000, 8 | S3, one copy, isolation, restore | 7 | 3,704,650 | equal |
+| 753a6508 | 25,000, 8 | three brokers, replicas, isolation | 13 | | **no verdict**; see below |
+| 753a6508 | 1,000, 4 | a query is created during each failure of one of three brokers | 8 | 420,225 | equal |
+| 753a6508 | 2,500, 4 | the same with replicas, and then the leader and a worker are killed | 7 | 1,377,096 | equal, one query only for a new consumer; see below |
+| 35bd653a | 6,000, 4 | S3, one copy, 57 MB paged, restore | 7 | 2,340,960 | equal |
+| 263ae5ec | 5,000, 4 | replicas, isolation, failing functions | 6 | 905,462 | equal |
+
+The count of faults includes backups and costly rows. In most runs `verify` compared a sample, or only the two queries without a model.
+
+A time limit ended the run at 25,000 trades/s before its checks, and before the recorder had flushed its files. Of the 15 queries compared afterwards, 13 differed in at most 37 keys, and the example of each lacked only a last row.
+One was dropped before its first row. One lacked a whole partition, and the auditor had deleted the brokers' data before noticing.
+
+That topic had been created while a broker failed. The two next runs repeated this 15 times, and once the recorder again received nothing from a partition, whose leader had been dead when it was assigned.
+`verify` and a new librdkafka consumer both read every row of it. So the fault is the consumer's. It now starts at offset 0, which needs no lookup; that this avoids the fault was not tested.
+
+## Simulated seeds
+
+| Commits | Seeds | Failures |
+| --- | ---: | --- |
+| 8f7c9085 and d61fcd8b | 1,200 | none |
+| 2986665c to 6804d2e4 | 1,280, of which 830 restore a backup | N237 twice, N314 twice, N318 once, and 7 in which the new check did not repeat a backup after a lost response |
+| 753a6508 | 300, of which 150 restore a backup | none |
+
+Batches that were cut short are not counted. They found N237 once more, and N317. They include eight on 32 cores, of which none ended within its 260 s.
 
 ## Findings
 
@@ -56,11 +89,12 @@ With 128-bit vectors instead of 512, 53 cases of `RandomQueryTest` with 5,000 ro
 | Change | Verdict |
 | --- | --- |
 | 8f7c9085 renames the workers that shard faults add | As strict. It draws the same random numbers, and the name stays unique because the list of nodes only grows |
+| The 12 test files in which lines were removed between 8f7c9085 and 753a6508 | None is looser. `GroupMemoryTest` has tighter bounds, and `DemandEstimatorTest` expects another exact sequence, by design |
 | `Scenario` restores a backup in some seeds | Other seeds keep their runs and checks. The auditor wrote it |
 
 ## Not covered
 
 - Latency, and rates above those in the table. One call of the 32-core machine was to run 100,000 trades/s, and failed in its build.
-- Cut links, full disks, quotas, retention and power loss. `scripts/fault-test` and the simulation have those, but not with indexes, Java functions or a real object store.
+- Cut links, full disks, quotas, retention and power loss. `scripts/fault-test` and the simulation have those, but not with indexes, Java functions or a real object store. This audit did not run the former.
 - Amazon S3 itself, TLS and logins, Avro and Debezium reference topics, and a restore to other brokers or with `--repeat-results`.
 - ARM processors.

@@ -405,7 +405,7 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 - N238, seen once on overloaded cores at ba5ccc02: eight result topics stalled for 19 s after a merge was canceled by a graceful stop. The output then recovered.
 - N237, seen with seed -8100050 at d98f3cb9: with several streams, a statement had not ended 120 s after the last fault. It is no deadlock. Markers took up to 3 s, each held update waited about 1.5 s for the workers to read the previous one, 22 were queued, and the advances of idle streams kept adding more. Updates that need the same hold should share one transaction.
   Also with -512099853 at 778d7cf4, and -12299882 and -12299859 at 5ad6d987. In those three a worker may hold at most 1.5 KB of state, and suspensions and merges continue until the timeout.
-- N315, seen on processes at 859f2aba: during the replay after a restore, three costly queries were isolated together with four ordinary ones, as "it and 6 more took 93%". All output was right.
+- N315, seen on busy cores at 859f2aba and 753a6508: costly queries were isolated together with four ordinary ones, as "it and 6 more took 93%". That delays the ordinary ones.
 - N316, seen at 0ceafdda, with all nodes on four overloaded cores: workers counted as slow in turn, and eight dataflows added, removed or activated a standby every few seconds. Statements took up to 57 s. The output was right once the load ended.
 - N317, seen with seed -13099898 at 8f7c9085: after a stall, a task held 24,734 uncommitted bytes, against the simulation's bound of 16,384. Not diagnosed.
 - N318, seen with seed 910000549 at 6804d2e4, and once before: `backup` fails with "the position topic lists only 0 parts of the saved state". The catalog still had the ended version of a dropped query that had been isolated.
