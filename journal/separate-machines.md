@@ -306,3 +306,24 @@ A rehearsal of both jobs, 40 minutes before this commit and on quieter machines,
 The main job's second minute had the needless change of its split keys. The mix had no full collection, where the second round had 36 in ten minutes.
 
 What stands in the way is that a transaction waits for the slowest replica of any of its partitions, and each writer's partitions are on nearly all brokers.
+
+## 200 one-core workers at 79a8f208
+
+One run of the main job had default options, 18 brokers and three clients, and lasted 120 s from the first record. Its machines were the quietest of the round: a broker lost 0.08 of its 4 vCPUs on average, and at most 0.4.
+
+| | |
+| --- | --- |
+| rows equal to the reference | all 1,029,761 of 3 queries |
+| active, standby and idle workers; restarts under load | 64, 64, 72; none |
+| median; p99 of all rows; highest, s | 0.60; 1.8; 3.1 |
+| worst query's p99 | **2.0 s: missed** 1.5 s |
+| p99 by minute, s | 1.9, 0.9 |
+| Kafka's floor: median (p99), ms | 787 (1,448) |
+| announced until committed: median (p99); limit, ms | 386 (1,664); 803 |
+| half, 90% and all have finished stage 1; stage 3; the commit, ms | 63, 75, 93; 138, 151, 168; 312, 355, 386 |
+| until 90% have committed: computing; waiting for tasks; for the commit | 5%; 52%; 44% |
+| causes of the tails: Kafka; late start; slower rows; more rows | 39%; 43%; 15%; 2% |
+
+The miss is two peaks of 2.3 to 2.4 s: the first records, and the split of 64 keys at 14 s, for which every task builds a new graph beside its compiler. Changing the split keys of a graph in place would remove the second.
+
+The round cost 637 core-hours, of which about 45 went to three starts that my scripts mistimed.
