@@ -68,6 +68,7 @@ The method is in [the page of figures](../docs/performance.md#many-keys-joins-an
 | workload | commit | load average | seconds | events/s, second half | events per CPU-second: second half; whole run |
 | --- | --- | ---: | ---: | ---: | --- |
 | options | 2c594c4d | 27 | 63 | 264,507 | 117,917; 87,966 |
+| | 2c594c4d | 42 | 63 | 259,452 | 119,270; 89,973 |
 | | aee04dd7 | 50 | 54 | 414,747 | 188,052; 104,743 |
 | | 79a8f208 | 132 | 59 | 380,391 | 174,530; 96,607 |
 | mix 3 | 2c594c4d | 36 | 61 | 271,902 | 125,788; 90,165 |
