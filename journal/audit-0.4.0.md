@@ -90,7 +90,7 @@ With 128-bit vectors instead of 512, 53 cases of `RandomQueryTest` with 5,000 ro
 | --- | --- |
 | 8f7c9085 renames the workers that shard faults add | As strict. It draws the same random numbers, and the name stays unique because the list of nodes only grows |
 | The 12 test files in which lines were removed between 8f7c9085 and 753a6508 | None is looser. `GroupMemoryTest` has tighter bounds, and `DemandEstimatorTest` expects another exact sequence, by design |
-| `Scenario` restores a backup in some seeds | Other seeds keep their runs and checks. The auditor wrote it |
+| `Scenario` restores a backup in some seeds | Other seeds keep their runs and checks. The auditing model wrote it |
 
 ## Not covered
 
