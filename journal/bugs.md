@@ -458,6 +458,6 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 - Seen once: a single-row `INSERT ... ON CONFLICT` took 20 s on saturated cores, while standbys were added and removed. Possibly K30.
 - Seen once: in simulation seed -561, before per-task replicas, catch-ups and takeovers delayed a statement for more than 120 s after the faults had ended. Not diagnosed; the seed now passes.
 - Seen once: the console's SQL page got status 500 for one request during a subscription, in the test that stops and restarts the coordinator, on overloaded cores. The subscription resumed correctly.
-- N293, seen in 4 of 18 runs at 78604413, and in none of 15 at 2c594c4d: `bench` on one pinned worker, beside five other clusters, reports two generations without any fault. The samples equal the reference, and the cause is unknown.
+- N293, seen in 4 of 18 runs at 78604413, and in none of 15 at 2c594c4d: `bench` on one pinned worker, beside five other clusters, reports two generations without any fault. The samples equal the reference. The likely cause is no recovery: `Sampler.countGenerations` counts the generations of all dataflows, and in two further runs `SideOutputMover` started a side-output pass near the end of the preloaded log. The logs of those four runs were not kept.
 - N294, seen: [short runs](worker-profile.md#against-2c594c4d) of the main job and of single Nexmark queries on one or two cores are less efficient than at 2c594c4d, down to 0.60 times for q20. Part of it is a costlier start.
 - Seen: `RandomQueryTest.equalsReferenceAndDuckDb` fails for seed 77038, one of 200 fresh cases. DuckDB rounds the literal -2.125 to -2.13 in a `CASE` beside a wide decimal. The engine and the reference keep it, as the rule for scales requires.
