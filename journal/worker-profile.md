@@ -97,11 +97,11 @@ withheld 209 CPU-seconds, and both runs exceeded their timeout in the verificati
 
 Single Nexmark queries ran in both versions at the same time on a loaded Zen 4 VM, with one core and 4 to 28 million records. These are the ratios of their second halves, from one verified run each:
 
-| q0† | q3 | q5† | q8 | q11† | q12 | q13 | q20 |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| 1.06 | 0.99 | **0.68** | 1.08 | **0.91** | **0.86** | **0.95** | **0.60** |
+| q0† | q3 | q5† | q8 | q11† | q12 | q13 | q14 | q20 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1.06 | 0.99 | **0.68** | 1.08 | **0.91** | **0.86** | **0.95** | **0.87** | **0.60** |
 
-† Shortly before 67616657. In a profile of q5, the JIT compiler had 38% of the second half, so these runs measure mostly the start. q20 was not profiled. The verification of q2, q7 and q21 timed out, and the other four did not run.
+† Shortly before 67616657. In a profile of q5, the JIT compiler had 38% of the second half, so these runs measure mostly the start. q20 was not profiled. The verification of q2, q7 and q21 timed out, and the other three did not run.
 
 In `scripts/format-costs`, Avro decodes in 84 ns against 109, and Protobuf is unchanged. JSON encoding seemed 10 to 30% slower, and was equal within the noise with the worker's JVM options.
 
