@@ -91,3 +91,4 @@ A partition that then paused for 10 s added at most 18 MiB of live heap to a wor
 - A forced stop of a query version that had not entered the plan lost the rows of its earlier versions (N277). My first fix restarted the dataflow when such a version was removed (5ce6454a). The directed test then showed that only a version
   which has never run is removed, so 2524b4aa refuses that stop instead.
 - N236 was the simulation's own duplicate worker name. With that corrected at d98f3cb9, seed 1700000059 lost the state of a sliced frame after a move, and it passes with bf50f5db, which had since fixed that.
+- `scripts/fault-test` waited for all tasks to have one generation number, which a promotion ends. So two runs with replicas timed out at their first one. It now waits for the second copy instead.

@@ -163,7 +163,9 @@ final class ClusterObserver implements AutoCloseable {
                             .put(row.getString("worker"), row.getInt("generation")));
             mainDataflowId = generationsByDataflow.keySet().stream().reduce(mainDataflowId, Math::min);
             return Optional.ofNullable(generationsByDataflow.get(mainDataflowId))
-                    .filter(generations -> Set.copyOf(generations.values()).size() == 1)
+                    // A promoted task has the number of its replica. A second copy counts only while all tasks run.
+                    .filter(generations -> options.replicaCount > 1
+                            || Set.copyOf(generations.values()).size() == 1)
                     .filter(_ -> copyCounts.getOrDefault(mainDataflowId, 0) >= options.replicaCount)
                     .filter(generations -> cluster.listWorkers().stream()
                             .map(TestNode::getId)
