@@ -92,3 +92,4 @@ A partition that then paused for 10 s added at most 18 MiB of live heap to a wor
   which has never run is removed, so 2524b4aa refuses that stop instead.
 - N236 was the simulation's own duplicate worker name. With that corrected at d98f3cb9, seed 1700000059 lost the state of a sliced frame after a move, and it passes with bf50f5db, which had since fixed that.
 - `scripts/fault-test` waited for all tasks to have one generation number, which a promotion ends. So two runs with replicas timed out at their first one. It now waits for the second copy instead.
+  One run then kept all promises, at 1,000 events/s on four busy cores. Output stalled for 2.0 s at a cut link, 1.0 s at a one-way cut, 1.6 s at an isolated worker and 1.5 s at one without brokers.
