@@ -138,6 +138,21 @@ With 5.5 GB on four workers of one thread, a kill left four shards on three thre
 - **A promoted replica uploads all its pages.** Its pages differ from the owner's, because cleaning and eviction depend on timing. It could keep the files of its start that the owner still names, but a replica
   that has run for an hour has none. For 9 GB the upload took about 25 s and delayed no result, but no checkpoint completes and no new replica starts meanwhile.
 
+## Full size
+
+Each is one run on 32 vCPUs, beside other cases. [The performance page](../docs/performance.md#large-state) has the latencies.
+
+- **One copy of 19 GB of frames.** A kill cost 1.6 s. An earlier run cost 11.4 s: its vCPUs waited 2,745 s in 360 s, and its kill came 12 s sooner after the history. The two causes were not separated.
+- **The only worker of `large-state`.** It still takes 20.5 s, so nothing above helped a cold process on two cores. It starts for 5 s, compiles for 15 CPU-seconds, and needs 1.1 cores for the feed alone.
+  `long-frames` took 4.1 s. The bars of `many-groups` emit 4.6M rows at once on two cores; the other four shapes stayed within 1.9 s. The peak of `range-frame` was not located, and that of a 10 s lateness was in its first 21 s.
+- **Memory before paging.** 19.7 GB of frames took 20.5 GB of pages in 24 GiB. The heap has a sixth, the headroom a 32nd of the rest, and garbage 4%. With 8 threads and 32 GiB the heap takes 10 GiB, so 69% is the most.
+- **Mix 42867** has 500,000 keys. With 8 threads it read 650,000 events/s, and had 9.5 GB after 200M events. Its heap of 5.5 GiB had 4 GB live, and 251 full collections in 320 s; the heap has since been enlarged, and this was not repeated.
+  The operators take 10 µs per event where the target allows 4. Checkpoints are 8% of that profile, writes of records 6% and keys 4%, and no method has over 4%.
+- **Thirty minutes of that mix** are 3.6 billion events, and were not run. `bench-graph` with a 20th of its keys and rate had 588, 983 and 1,369 MB after 100, 600 and 1,800 s; the last run had two shards and the others one.
+  So the state still grows then, and would be 22 to 27 GB, where pages have 22 GiB.
+- **Paging** at four times the memory ran at about 600,000 events/s. It was not compared again with a run in memory.
+- **Eight clients of a reference table** got 685 and 749 updates a second, and the coordinator used 1.3 to 1.5 cores. Each waits about 11 ms for a round. In a profile, parsing and binding were a fifth, and nothing else stood out.
+
 ## Uploads to busy brokers
 
 On separate machines, a checkpoint of the options workload took up to 92 s. Four shards took turns with one transaction of 1.4 MB, which needed 100 ms. A checkpoint that is 2 s old now takes no turns.
