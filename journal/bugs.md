@@ -400,6 +400,8 @@ One test of N211 was not seen failing without its fix: `returnsTheLastValueAfter
 
 ## Leads
 
+- Seen at 263ae5ec: seed -12299621 has the symptom of N237, and -909999689 the error of N318. Neither was diagnosed.
+- Seen: `aggregatesTheMatchesOfEachLeftRow` fails its assertion about the plan with the seeds 104, 115 and 121, after its output has equalled the reference.
 - N278, seen once: one second at 10M events/s on 12 cores delays results by 2.9 s, where the limit is 2 s ([figures](failover-stalls.md#final-runs)).
 - N279, seen in two of four runs, on a contended host: with replicas on four workers, the main job falls behind by 5 s before any fault, or by 13 s after a kill ([figures](failover-stalls.md#final-runs)).
 - N238, seen once on overloaded cores at ba5ccc02: eight result topics stalled for 19 s after a merge was canceled by a graceful stop. The output then recovered.
