@@ -52,7 +52,7 @@ The reference boxes every row, and `LATEST` hides from a sample which source row
 | Keys, joins and the sample's filter run in parallel; a table join searches a `TreeMap` by one range | funds, 8M trades | stopped after more than 120 s. At 120M trades on 7 cores, it had not finished after 360 s. |
 | All keys in one pass. A sample of funds had under 10,000 rows, so it was enlarged again and again, and each pass joined everything. | funds, 12M trades | 111 s |
 | `LastRowSelection`: a first scan, without decoding, finds the last time of each key and snapshot | funds, 24M trades | 76 s. At 120M trades on 9 cores: 231 s. |
-| `RevisedKeySelection`: a first scan finds the keys of `LATEST` that reach a sampled group, so that sorting and the operator, which has one thread, get only those | bars, 12M trades | 84 s on two busy cores. Without it, 189M trades had not finished after 127 s on 16 cores. |
+| `RevisedKeySelection`: a first scan finds the keys of `LATEST` that reach a sampled group, so that sorting and the operator, which has one thread, get only those | bars, 12M trades | 84 s on two busy cores. Without it, 189M trades had not finished after 127 s on 16 cores. With it, they took 58 s on 32. |
 
 None of these changes an error record. The range search omits a table row only if a conjunct is FALSE, which prevails over any error. A `WHERE` on the stream
 precedes a join only if neither the join's condition nor the row has an error. The two scans apply only to samples, which compare no error records.
@@ -68,7 +68,7 @@ Filling the horizon, 180 million trades, took 216 s on 4 cores: 830,000 trades/s
 | Retractions and additions at a snapshot | 12% |
 | Compressing checkpoints | 10% |
 
-A revisable trade still takes about 190 bytes. By their layouts, its row takes 48, its entry for `FIRST_VALUE` and `LAST_VALUE` 32 and a share of a node, its key 8 to 16, the hash index 16, and the
+A preloaded run of 189 million trades on 24 threads peaked at 57 GiB resident, with the heap. The state of a revisable trade was not measured again, and its layout is that of the earlier 190 bytes. By their layouts, its row takes 48, its entry for `FIRST_VALUE` and `LAST_VALUE` 32 and a share of a node, its key 8 to 16, the hash index 16, and the
 directories of those tables 8 each. The one cheap saving, a row that stores its time once if the horizon's time is the event time, is 8 bytes, and does not apply to a feed with report times. It was not made.
 Halving the size needs an append-only log of rows in place of a record per key, and bars that keep only sums until a retraction arrives.
 
